@@ -4,6 +4,7 @@
 #include "cli/publish_session.h"
 #include "cli/role_options.h"
 #include "cli/state_directory.h"
+#include "common/error.h"
 #include "protocol/wire.h"
 #include "runtime/revocation/revocation_database.h"
 #include "runtime/storage/commit_file.h"
@@ -17,6 +18,8 @@ struct PublishOptions {
   ServerOptions server{.upload_cap_mbps = PublisherConfig{}.upload_cap.to_mbps()};
   std::string input_location;
   std::string state_directory;
+  std::vector<std::string> seeders;
+  std::string advertised_address;
   bool is_standby = false;
   int live_delay_ms = ViewerOptions{}.live_delay_ms;
   int feed_delay_ms = 0;
@@ -44,8 +47,28 @@ int select_exit_status(const Publisher& publisher) {
   }
 }
 
+void configure_announcements(const PublishOptions& options, const Endpoint& local_endpoint, PublisherConfig& config) {
+  if (!config.key.certificate) {
+    if (options.seeders.empty() && options.advertised_address.empty()) return;
+    throw UserError(
+        "--seeders and --advertise need a key from stream-key; --key {} publishes the default stream, whose seeders "
+        "name it with --publisher",
+        options.server.key_path);
+  }
+  if (options.seeders.empty())
+    throw UserError("--seeders is required, because --key {} is that of the named stream {}", options.server.key_path,
+                    config.key.certificate->name);
+  config.seeders = resolve_endpoints("--seeders", options.seeders);
+  check_ip_versions("--seeders", config.seeders, local_endpoint);
+  if (options.advertised_address.empty()) return;
+  config.advertised_endpoint = resolve_endpoints("--advertise", {options.advertised_address}).front();
+  if (is_wildcard_address(config.advertised_endpoint))
+    throw UserError("--advertise is {}; expected an address at which seeders reach this publisher",
+                    options.advertised_address);
+}
+
 int run_publish_command(const PublishOptions& options) {
-  PublisherConfig config{.key = read_publisher_key(options.server.key_path),
+  PublisherConfig config{.key = read_stream_key(options.server.key_path),
                          .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps),
                          .is_standby = options.is_standby,
                          .live_delay = options.live_delay_ms * 1ms,
@@ -64,9 +87,12 @@ int run_publish_command(const PublishOptions& options) {
   CommitFile checkpoint_file(state_directory, public_key, "checkpoint");
   for (const Commit& commit : checkpoint_file.load_commits()) config.checkpoint = commit;
   config.save_checkpoint = [&](const Commit& commit) { checkpoint_file.save_commits({&commit, 1}); };
-  RevocationDatabase revocations(state_directory, public_key);
-  config.revocation_storage = &revocations;
-  PublishSession session(make_server_role_config(options.server), config, options.input_location);
+  const RoleConfig role = make_server_role_config(options.server);
+  configure_announcements(options, role.host.socket.local_endpoint, config);
+  // A stream key cannot read the pool's revocations.
+  std::optional<RevocationDatabase> revocations;
+  if (!config.key.certificate) config.revocation_storage = &revocations.emplace(state_directory, public_key);
+  PublishSession session(role, config, options.input_location, options.seeders);
   if (session.run_until_finished()) return kExitSuccess;
   return select_exit_status(session.get_publisher());
 }
@@ -75,7 +101,13 @@ int run_publish_command(const PublishOptions& options) {
 
 CommandRunner configure_publish_command(CLI::App& parser) {
   const auto options = std::make_shared<PublishOptions>();
-  add_server_options(parser, options->server, "The publisher key");
+  add_server_options(parser, options->server, "The publisher key, or the key of a named stream");
+  add_address_list_option(parser, "--seeders", options->seeders,
+                          "For a named stream: seeders to announce it to; one live entry is enough");
+  parser
+      .add_option("--advertise", options->advertised_address,
+                  "For a named stream: address that seeders use, if not the one that they see")
+      ->type_name("HOST:PORT");
   add_state_directory_option(parser, options->state_directory);
   parser
       .add_option("--input", options->input_location,

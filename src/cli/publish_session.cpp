@@ -1,5 +1,6 @@
 #include "cli/publish_session.h"
 
+#include "runtime/address/interface_addresses.h"
 #include "runtime/monitoring/role_metrics.h"
 
 namespace braidcast {
@@ -7,7 +8,13 @@ namespace {
 
 constexpr Duration kReadinessPollInterval = 20ms;
 
-PublisherConfig complete_config(PublisherConfig config, const Input& input) {
+PublisherConfig complete_config(PublisherConfig config, const Input& input, const Endpoint& local_endpoint) {
+  // A seeder on loopback would tell the whole pool the loopback address.
+  if (config.advertised_endpoint.port == 0 && is_wildcard_address(local_endpoint) &&
+      std::ranges::any_of(config.seeders, is_loopback_address)) {
+    if (const auto external = select_external_address(list_interface_addresses(), !local_endpoint.is_ipv4()))
+      config.advertised_endpoint = {external->address, local_endpoint.port};
+  }
   config.is_input_finite = input.get_kind() != InputKind::kNetwork;
   if (input.get_kind() == InputKind::kFile) {
     // The key keeps seeders from recognizing a file that they know.
@@ -32,11 +39,18 @@ NodeHostConfig enable_timestamps(NodeHostConfig config) {
 
 }  // namespace
 
-PublishSession::PublishSession(const RoleConfig& role, const PublisherConfig& config, const std::string& input_location)
+PublishSession::PublishSession(const RoleConfig& role, const PublisherConfig& config, const std::string& input_location,
+                               const std::vector<std::string>& seeder_addresses)
     : process_(role, kBusyPollInterval),
       input_(std::make_unique<Input>(input_location, read_clock, make_input_handler())),
-      publisher_(process_.get_loop(), enable_timestamps(process_.make_host_config()), complete_config(config, *input_)),
-      readiness_timer_(process_.get_loop(), [this] { update_reading(); }) {
+      publisher_(process_.get_loop(), enable_timestamps(process_.make_host_config()),
+                 complete_config(config, *input_, role.host.socket.local_endpoint)),
+      readiness_timer_(process_.get_loop(), [this] { update_reading(); }),
+      seeder_resolver_(
+          process_.get_loop(),
+          {.addresses = seeder_addresses,
+           .is_isolated = [this] { return get_publisher().get_statistics().live_seeder_count == 0; },
+           .handle_endpoints = [this](const auto& seeders) { publisher_.get_node().set_seeders(seeders); }}) {
   log_server_socket(*publisher_.get_socket());
 }
 

@@ -3,6 +3,7 @@
 #include "media/input.h"
 #include "media/ts/filler_gate.h"
 #include "publisher/publisher.h"
+#include "runtime/address/host_resolver.h"
 #include "runtime/host/role_process.h"
 
 namespace braidcast {
@@ -12,7 +13,8 @@ class PublishSession {
  public:
   // Sets `entropy`, `unix_time_offset` and the kind of input in `config`. `input_location` is as for Input. Throws
   // UserError.
-  PublishSession(const RoleConfig& role, const PublisherConfig& config, const std::string& input_location);
+  PublishSession(const RoleConfig& role, const PublisherConfig& config, const std::string& input_location,
+                 const std::vector<std::string>& seeder_addresses = {});
 
   // Returns whether the stream ended, or the publisher shut down, without an error.
   bool run_until_finished();
@@ -35,6 +37,7 @@ class PublishSession {
   Duration missing_duration_{};
   HostedNode<Publisher> publisher_;
   Timer readiness_timer_;
+  HostResolver seeder_resolver_;
 };
 
 }  // namespace braidcast

@@ -158,4 +158,13 @@ ViewerConfig make_viewer_config(const ViewerOptions& options) {
   return config;
 }
 
+void check_ip_versions(std::string_view option_name, const std::vector<Endpoint>& endpoints,
+                       const Endpoint& local_endpoint) {
+  for (const Endpoint& endpoint : endpoints) {
+    if (can_send_to(local_endpoint, endpoint)) continue;
+    throw UserError("{} {} and --listen {} differ in IP version; expected the same, or --listen [::]:PORT", option_name,
+                    format_endpoint(endpoint), format_endpoint(local_endpoint));
+  }
+}
+
 }  // namespace braidcast

@@ -62,4 +62,8 @@ struct ViewerOptions {
 void add_viewer_options(CLI::App& parser, ViewerOptions& options);
 ViewerConfig make_viewer_config(const ViewerOptions& options);
 
+// Throws a UserError unless a socket at `local_endpoint` can send to all `endpoints`, which `option_name` lists.
+void check_ip_versions(std::string_view option_name, const std::vector<Endpoint>& endpoints,
+                       const Endpoint& local_endpoint);
+
 }  // namespace braidcast

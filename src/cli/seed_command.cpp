@@ -16,6 +16,7 @@ namespace {
 struct SeedOptions {
   ServerOptions server;
   std::vector<std::string> publishers;
+  std::vector<std::string> peers;
   std::string advertised_address;
   std::string state_directory;
   std::string site;
@@ -24,11 +25,13 @@ struct SeedOptions {
 };
 
 int run_seed_command(const SeedOptions& options) {
+  if (options.publishers.empty() && options.peers.empty()) throw UserError("--publisher or --peers is required");
   SeederConfig config{.key = read_seeder_key(options.server.key_path),
                       .publishers = resolve_endpoints("--publisher", options.publishers),
                       .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps),
                       .site = compute_site_id(options.site),
-                      .pool_tag = compute_pool_tag(options.publishers)};
+                      .pool_tag = compute_pool_tag(options.publishers.empty() ? options.peers : options.publishers),
+                      .peers = resolve_endpoints("--peers", options.peers)};
   RevocationDatabase revocations(select_state_directory(options.state_directory, options.server.key_path),
                                  config.key.publisher_public_key);
   config.revocation_storage = &revocations;
@@ -36,7 +39,7 @@ int run_seed_command(const SeedOptions& options) {
                                config.key.publisher_public_key, "final-commits");
   config.final_commit_storage = {final_commit_file.load_commits(),
                                  std::bind_front(&CommitFile::save_commits, &final_commit_file)};
-  SeederAddressNames names{options.publishers};
+  SeederAddressNames names{.publishers = options.publishers, .peers = options.peers};
   if (!options.advertised_address.empty()) {
     names.advertised = {options.advertised_address};
     config.advertised_endpoint = resolve_endpoints("--advertise", names.advertised).front();
@@ -46,11 +49,8 @@ int run_seed_command(const SeedOptions& options) {
     role.host.socket.zero_copy_mode = options.zero_copy_mode == "on" ? ZeroCopyMode::kOn : ZeroCopyMode::kAuto;
   }
   const Endpoint& local_endpoint = role.host.socket.local_endpoint;
-  for (const Endpoint& publisher : config.publishers) {
-    if (can_send_to(local_endpoint, publisher)) continue;
-    throw UserError("--publisher {} and --listen {} differ in IP version; expected the same, or --listen [::]:PORT",
-                    format_endpoint(publisher), format_endpoint(local_endpoint));
-  }
+  check_ip_versions("--publisher", config.publishers, local_endpoint);
+  check_ip_versions("--peers", config.peers, local_endpoint);
   int thread_count = options.thread_count;
   if (thread_count == 0)
     thread_count = role.host.make_decorator ? 1 : choose_serving_thread_count(config.upload_cap, count_usable_cores());
@@ -63,8 +63,11 @@ CommandRunner configure_seed_command(CLI::App& parser) {
   const auto options = std::make_shared<SeedOptions>();
   add_server_options(parser, options->server, "The seeder key");
   add_state_directory_option(parser, options->state_directory);
-  add_address_list_option(parser, "--publisher", options->publishers, "The publisher, and its standby if there is one")
-      ->required();
+  add_address_list_option(parser, "--publisher", options->publishers,
+                          "The publisher of the default stream, and its standby if there is one");
+  add_address_list_option(
+      parser, "--peers", options->peers,
+      "Seeders from which it learns of named streams; one live entry is enough, and it may list itself");
   parser
       .add_option("--advertise", options->advertised_address,
                   "Address that viewers use, if not that of --listen, as behind a NAT")

@@ -22,10 +22,14 @@ struct IngestStartedEvent {
 // A seeder holds a verified copy of every part.
 struct StoredEvent {
   SegmentNumber segment = 0;
+  StreamNumber stream = kDefaultStream;
+  std::string stream_name;
 };
 
 struct EvictedEvent {
   SegmentNumber segment = 0;
+  StreamNumber stream = kDefaultStream;
+  std::string stream_name;
 };
 
 // The driver passes `segment` to decrypt_segment and hands the result to the player.

@@ -35,7 +35,9 @@ enum class ControlType : std::uint8_t {
   kRevocation,  // This and the next are in token_messages.h.
   kViewerReport,
   kEpochReport,
-  kCatalog = 0x30,
+  kCatalog = 0x30,  // This and the next two are in catalog_messages.h.
+  kLeaseRequest,
+  kLeaseReply,
 };
 
 inline constexpr std::size_t kMessageHeaderSize = 1 + sizeof(StreamNumber);

@@ -129,7 +129,7 @@ std::optional<RevocationMessage> decode_control_message(ByteView payload) {
 ByteView encode_message(const ViewerReport& report, const MessageKey& key, MessageBuffer& buffer) {
   WireWriter writer = begin_message(ControlType::kViewerReport, key.stream, buffer);
   writer.write_u8(pack_flags(report.is_reply));
-  writer.write_u64(report.epoch);
+  writer.write_time(report.send_time);
   write_count(writer, "entry count", report.entries.size(), ViewerReport::kMaxEntryCount);
   for (const ViewerActivity& entry : report.entries) {
     writer.write_u64(entry.token_id);
@@ -148,7 +148,7 @@ std::optional<ViewerReport> decode_control_message(ByteView payload) {
   read_header(reader, ControlType::kViewerReport);
   ViewerReport report;
   reader.read_flags(report.is_reply);
-  report.epoch = reader.read_u64();
+  report.send_time = reader.read_time();
   report.entries.resize(reader.read_bounded(ViewerReport::kMaxEntryCount));
   for (ViewerActivity& entry : report.entries) {
     entry = {reader.read_u64(),  reader.read_u32(),  reader.read_u8(),

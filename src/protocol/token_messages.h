@@ -109,8 +109,8 @@ struct ViewerActivity {
 struct ViewerReport {
   static constexpr int kMaxEntryCount = 32;  // This many fit one datagram.
 
-  bool is_reply = false;    // It repeats the entries that exceed their token's limit.
-  SegmentNumber epoch = 0;  // Of the entries' clock.
+  bool is_reply = false;   // It repeats the entries that exceed their token's limit.
+  StreamTime send_time{};  // On the entries' clock, which is the sender's Unix time.
   std::vector<ViewerActivity> entries;
 
   bool operator==(const ViewerReport&) const = default;

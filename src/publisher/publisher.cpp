@@ -76,6 +76,9 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
               sequencer_.get_tracker()),
       declared_feed_delay_(config.feed_delay) {
   set_input_transport(true, 0s);
+  if (config.key.certificate)
+    announcer_.emplace(config.key, config.entropy, config.advertised_endpoint, server_, output)
+        .set_seeders(config.seeders);
 }
 
 bool Publisher::is_ready() const {
@@ -104,7 +107,9 @@ PublisherStatistics Publisher::get_statistics() const {
 }
 
 void Publisher::receive_datagram(TimePoint now, const Datagram& datagram) {
-  if (is_control_message(datagram.payload)) {
+  if (announcer_ && has_message_type(datagram.payload, ControlType::kLeaseReply)) {
+    announcer_->receive_reply(now, datagram);
+  } else if (is_control_message(datagram.payload)) {
     if (!revocations_.receive_datagram(now, datagram)) receive_control_message(now, datagram);
   } else {
     // Each ignores the other's message types.
@@ -129,6 +134,7 @@ void Publisher::process_timeouts(TimePoint now) {
     commit_acknowledged_segments(now);  // A failure may have lowered the quorum.
     report_seeder_shortage(now);
     revocations_.send_due_messages(now, {}, {});
+    if (announcer_) announcer_->renew_leases(now, registry_.get_live_count() > 0);
     finish_if_done(now);
   }
   mirror_.process_timeouts(now);
@@ -390,7 +396,8 @@ void Publisher::update_content(TimePoint now) {
   SegmentWindow window = served_own_window_ = pipeline_.get_window();
   window.add_missing_segments(served_mirror_window_);
   server_.set_content(now, std::make_shared<const ServerContent>(
-                               ServerContent{.window = std::move(window),
+                               ServerContent{.stream = signer_.get_stream(),
+                                             .window = std::move(window),
                                              .members = std::make_shared<const std::vector<MemberRecord>>(),
                                              .clock_epoch = get_epoch(),
                                              .clock_offset = clock_offset_}));

@@ -8,6 +8,7 @@
 #include "publisher/handover.h"
 #include "publisher/input_sequencer.h"
 #include "publisher/progress_monitor.h"
+#include "publisher/stream_announcer.h"
 #include "publisher/uplink_monitor.h"
 #include "publisher/window_mirror.h"
 #include "serve/revocation_exchange.h"
@@ -39,6 +40,10 @@ struct PublisherConfig {
   // The newest commit that an earlier process has saved, from which it continues after a restart of all servers.
   std::optional<Commit> checkpoint;
   std::function<void(const Commit&)> save_checkpoint;  // Optional. Called up to twice a second.
+  // Only for a named stream: the seeders to which it is announced, and the address under which. With port 0, that is
+  // the source address that they see.
+  std::vector<Endpoint> seeders;
+  Endpoint advertised_endpoint;
 };
 
 // What has become of the input of a publisher that has finished.
@@ -75,6 +80,8 @@ class Publisher : public Node {
   // this is true.
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] PublisherStatistics get_statistics() const;
+  // For a driver that resolves the bootstrap seeders of a named stream again.
+  void set_seeders(std::span<const Endpoint> seeders) { announcer_.value().set_seeders(seeders); }
   // For a file. It may change at each finish_segment and timeout.
   [[nodiscard]] ReadRequest get_read_request(TimePoint now) const;
   [[nodiscard]] bool is_input_file() const { return input_config_.file.has_value(); }
@@ -153,7 +160,8 @@ class Publisher : public Node {
   MessageKey control_key_;
   DeliveryMeter delivery_meter_;
   Server server_;
-  RevocationExchange revocations_;  // So that they outlast the replacement of every seeder's machine.
+  RevocationExchange revocations_;            // So that they outlast the replacement of every seeder's machine.
+  std::optional<StreamAnnouncer> announcer_;  // Of a named stream.
   SeederRegistry registry_;
   UplinkMonitor uplink_;
   CorruptionFlagTable corruption_flag_table_{registry_.get_registrations(), output_};

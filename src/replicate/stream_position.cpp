@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace braidcast {
-namespace {
-
-// Bounds the signature checks that a viewer can cause.
-constexpr Duration kMinEpochReportInterval = 10ms;
-
-}  // namespace
 
 void StreamPosition::observe_epoch_record(const EpochRecord& record) {
   if (record.epoch >= epoch) epoch_record = record;

@@ -4,6 +4,9 @@
 
 namespace braidcast {
 
+// Bounds the signature checks that viewers can cause.
+inline constexpr Duration kMinEpochReportInterval = 10ms;
+
 // How far the stream has advanced, according to the publisher's signatures alone.
 struct StreamPosition {
   SegmentNumber epoch = 0;  // The highest.

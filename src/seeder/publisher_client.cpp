@@ -291,6 +291,14 @@ std::optional<Endpoint> PublisherClient::find_former_publisher(TimePoint now) co
   return std::nullopt;
 }
 
+std::vector<Endpoint> PublisherClient::list_responsive_publishers(TimePoint now) const {
+  std::vector<Endpoint> publishers;
+  for (const Route& route : routes_) {
+    if (route.publisher && route.session.is_responsive(now)) publishers.push_back(*route.publisher);
+  }
+  return publishers;
+}
+
 bool PublisherClient::has_session(std::uint64_t session_id) const {
   return std::ranges::any_of(routes_, [&](const Route& route) { return route.session.get_session_id() == session_id; });
 }

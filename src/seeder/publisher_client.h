@@ -76,6 +76,7 @@ class PublisherClient {
   [[nodiscard]] bool is_gateway() const { return is_gateway_; }
   [[nodiscard]] SiteId get_site() const { return state_.site; }
   [[nodiscard]] PoolTag get_pool_tag() const { return state_.pool_tag; }
+  [[nodiscard]] std::vector<Endpoint> list_responsive_publishers(TimePoint now) const;
   [[nodiscard]] bool has_session(std::uint64_t session_id) const;
   // Whether a configured publisher has this address, or answers from it.
   [[nodiscard]] bool is_publisher(const Endpoint& endpoint) const;

@@ -1,5 +1,7 @@
 #include "seeder/replica.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "common/assert.h"
@@ -21,25 +23,28 @@ constexpr Duration kMinReportedEpochAge = 2s;
 Replica::Replica(const ReplicaConfig& config, const Server& server, UplinkProber& prober, NodeOutput& output)
     : server_(server),
       prober_(prober),
-      fetcher_output_(output),
-      verifier_(config.key.publisher_public_key, config.signature_cache),
+      key_(std::make_shared<const SeederKey>(config.key)),
+      output_(output, *key_),
+      verifier_(make_verifier(config.key, config.signature_cache)),
       control_key_(derive_control_key(config.key)),
       fetcher_({.credential = derive_credential(config.key, {.role = Claims::Role::kSeeder}),
                 .verifier = verifier_,
                 .entropy = derive_secret(config.entropy, "fetcher")},
-               fetcher_output_, *this),
+               output_, *this),
       members_(verifier_),
-      store_(output),
+      store_(output_),
       publisher_client_({control_key_, config.entropy, config.publishers, config.advertised_endpoint, config.upload_cap,
                          config.site, config.pool_tag},
-                        position_, members_, output),
-      monitor_(control_key_, config.upload_cap, config.entropy, store_, members_, output),
-      selector_(members_, fetcher_, output, config.upload_cap, derive_random_seed(config.entropy, "peer choice")),
+                        position_, members_, output_),
+      monitor_(control_key_, config.upload_cap, config.entropy, store_, members_, output_),
+      selector_(members_, fetcher_, output_, config.upload_cap, derive_random_seed(config.entropy, "peer choice")),
       final_commits_(config.final_commit_storage),
-      content_(std::make_shared<const ServerContent>(ServerContent{.stream = config.stream, .is_accepting = false})) {}
+      content_(std::make_shared<const ServerContent>(
+          ServerContent{.stream = key_->stream, .is_accepting = false, .key = key_})) {}
 
 ReplicaStatistics Replica::get_statistics(TimePoint now) const {
-  return {.is_registered = now > kDistantPast && now - publisher_client_.get_registration_time() < kRegistrationTimeout,
+  return {.stream_name = std::string(key_->get_stream_name()),
+          .is_registered = is_registered(now),
           .is_fed = publisher_client_.is_origin_responsive(now),
           .is_accepting = is_accepting_,
           // Peers that have nothing newer suggest a failed publisher, and bootstrap records must outlast that.
@@ -104,14 +109,25 @@ void Replica::begin_drain(TimePoint now) {
   publisher_client_.report_draining(now);
 }
 
-void Replica::set_upload_rate(DataRate upload_rate) {
+void Replica::set_upload_rate(DataRate upload_rate, std::size_t replica_count) {
   publisher_client_.set_upload_cap(upload_rate);
-  monitor_.set_upload_cap(upload_rate);
+  monitor_.set_upload_cap(upload_rate / static_cast<double>(replica_count));
 }
 
-void Replica::FetcherOutput::emit_event(Event event) {
-  if (std::holds_alternative<LogEvent>(event) || std::holds_alternative<FinishedEvent>(event)) {
-    output_.emit_event(std::move(event));
+void Replica::StreamOutput::emit_event(Event event) {
+  const std::string name(key_.get_stream_name());
+  const auto add_name = [&](const std::string& text) {
+    return name.empty() ? text : fmt::format("stream {}: {}", name, text);
+  };
+  if (const auto* stored = std::get_if<StoredEvent>(&event)) {
+    output_.emit_event(StoredEvent{stored->segment, key_.stream, name});
+  } else if (const auto* evicted = std::get_if<EvictedEvent>(&event)) {
+    output_.emit_event(EvictedEvent{evicted->segment, key_.stream, name});
+  } else if (const auto* entry = std::get_if<LogEvent>(&event)) {
+    output_.emit_event(LogEvent{entry->level, add_name(entry->message)});
+  } else if (const auto* finished = std::get_if<FinishedEvent>(&event)) {
+    // The publisher of one named stream must not end the process.
+    output_.emit_event(name.empty() ? event : LogEvent{LogEvent::Level::kWarning, add_name(finished->error)});
   }
 }
 
@@ -190,7 +206,7 @@ bool Replica::receive_control_message(TimePoint now, const Datagram& datagram) {
 void Replica::send_final_commits(const Endpoint& publisher, SegmentNumber first_timeline) {
   MessageBuffer buffer;
   for (const Commit& commit : final_commits_.list_commits_since(first_timeline))
-    fetcher_output_.send_burst(
+    output_.send_burst(
         {.destination = publisher, .message = encode_message(Notice{.commit = commit}, control_key_, buffer)});
 }
 
@@ -257,29 +273,33 @@ void Replica::update_admission_state(TimePoint now, bool has_revocations) {
     current_time_ = now;
   // Between streams no publisher is needed, and any server would tell of the next one.
   const bool is_stream_running = position_.epoch != 0 && !position_.has_stream_ended();
-  const bool is_registered = now - publisher_client_.get_registration_time() < kStaleTimeout;
-  const bool has_peer = monitor_.has_contacts() || is_registered;
+  const bool hears_publisher = now - publisher_client_.get_registration_time() < kStaleTimeout;
+  const bool has_peer = monitor_.has_contacts() || hears_publisher;
   const HeartbeatReply* active_publisher_reply = publisher_client_.get_active_publisher_reply(now);
   if (active_publisher_reply != nullptr)
     had_active_publisher_input_ = active_publisher_reply->activity != PublisherActivity::kIdle;
   // In a pause of the input, a standby takes over only when the input returns.
   if (active_publisher_reply != nullptr || (!is_stream_running && has_peer) ||
-      (is_registered && !had_active_publisher_input_))
+      (hears_publisher && !had_active_publisher_input_))
     contact_time_ = now;
   // What it holds stays available when the only publisher fails.
   const bool is_exhausted = is_cut_off(now) && is_stream_running && store_.get_stored_count() == 0;
   is_accepting_ = now - current_time_ < kStaleTimeout && has_revocations && !is_exhausted;
 }
 
+bool Replica::is_registered(TimePoint now) const {
+  return now > kDistantPast && now - publisher_client_.get_registration_time() < kRegistrationTimeout;
+}
+
 bool Replica::is_cut_off(TimePoint now) const { return now - contact_time_ > kRegistrationTimeout; }
 
-bool Replica::update_content(TimePoint now, bool renews_clock) {
+bool Replica::update_content(TimePoint now) {
   const std::optional<Duration> offset = get_clock_offset(now, position_.epoch);
   const SegmentNumber clock_epoch = offset ? position_.epoch : 0;
   const HeartbeatReply* active_publisher_reply = publisher_client_.get_active_publisher_reply(now);
   const CorruptionFlags corruption_flags =
       active_publisher_reply != nullptr ? active_publisher_reply->corruption_flags : CorruptionFlags{};
-  if (!renews_clock && now < clock_expiry_time_ && content_->corruption_flags == corruption_flags &&
+  if (now < clock_expiry_time_ && content_->corruption_flags == corruption_flags &&
       content_->clock_epoch == clock_epoch && content_->window.shares_all_entries(store_.get_window()) &&
       content_->members == members_.get_members() && content_->is_accepting == is_accepting_) {
     return false;
@@ -294,7 +314,8 @@ bool Replica::update_content(TimePoint now, bool renews_clock) {
                                                                  .clock_offset = offset.value_or(Duration{}) + drift,
                                                                  .is_accepting = is_accepting_,
                                                                  .corruption_flags = corruption_flags,
-                                                                 .has_open_stream = has_open_stream});
+                                                                 .has_open_stream = has_open_stream,
+                                                                 .key = key_});
   return true;
 }
 

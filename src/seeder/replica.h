@@ -17,7 +17,6 @@ inline constexpr Duration kSeederUpdateInterval = 100ms;
 inline constexpr Duration kSeederPauseThreshold = 1s;
 
 struct ReplicaConfig {
-  StreamNumber stream = kDefaultStream;
   SeederKey key;  // That of the stream.
   Secret entropy{};
   std::vector<Endpoint> publishers;
@@ -30,6 +29,7 @@ struct ReplicaConfig {
 };
 
 struct ReplicaStatistics {
+  std::string stream_name;     // Empty for the default stream.
   bool is_registered = false;  // A publisher accepted a heartbeat within the last few seconds.
   bool is_fed = false;         // It fetches from the publisher.
   bool is_accepting = false;   // It has caught up.
@@ -61,30 +61,36 @@ class Replica : private FetchObserver {
   // `has_revocations` is whether the seeder has caught up with the pool's revocations.
   void update_admission_state(TimePoint now, bool has_revocations);
   // Returns whether get_content has changed.
-  bool update_content(TimePoint now, bool renews_clock);
+  bool update_content(TimePoint now);
   [[nodiscard]] const std::shared_ptr<const ServerContent>& get_content() const { return content_; }
 
   // For the start of the replica, and the end of a pause of the process.
   void restart_catch_up(TimePoint now);
   void begin_drain(TimePoint now);
-  void set_upload_rate(DataRate upload_rate);
+  // The seeder can send `upload_rate`, and its replicas divide the budgets for control messages.
+  void set_upload_rate(DataRate upload_rate, std::size_t replica_count);
 
   [[nodiscard]] StreamNumber get_stream() const { return content_->stream; }
   [[nodiscard]] ReplicaStatistics get_statistics(TimePoint now) const;
-  [[nodiscard]] const std::vector<MemberRecord>& get_members() const { return *members_.get_members(); }
+  [[nodiscard]] const std::shared_ptr<const std::vector<MemberRecord>>& get_members() const {
+    return members_.get_members();
+  }
+  [[nodiscard]] const SeederKey& get_key() const { return *key_; }
+  [[nodiscard]] bool is_registered(TimePoint now) const;
   [[nodiscard]] Endpoint get_own_endpoint() const;
   [[nodiscard]] PublisherClient& get_publisher_client() { return publisher_client_; }
 
  private:
-  // Discards the fetcher's events that describe a viewer's senders.
-  class FetcherOutput : public NodeOutput {
+  // Adds the stream to events, and discards those that describe a viewer's senders.
+  class StreamOutput : public NodeOutput {
    public:
-    explicit FetcherOutput(NodeOutput& output) : output_(output) {}
+    StreamOutput(NodeOutput& output, const SeederKey& key) : output_(output), key_(key) {}
     void send_burst(const Burst& burst) override { output_.send_burst(burst); }
     void emit_event(Event event) override;
 
    private:
     NodeOutput& output_;
+    const SeederKey& key_;
   };
 
   void handle_part(TimePoint now, const PartPointer& part) override;
@@ -103,7 +109,8 @@ class Replica : private FetchObserver {
 
   const Server& server_;
   UplinkProber& prober_;
-  FetcherOutput fetcher_output_;
+  std::shared_ptr<const SeederKey> key_;
+  StreamOutput output_;
   Verifier verifier_;
   MessageKey control_key_;
   ReplicaFetcher fetcher_;

@@ -17,6 +17,14 @@ class ReplicaSet {
     update_timeout(*replica);
     return *replicas_.emplace_back(std::move(replica));
   }
+  // Keeps the order of the others.
+  void remove_replica(StreamNumber stream) {
+    std::vector<std::unique_ptr<Replica>> replicas = std::move(replicas_);
+    *this = {};
+    for (auto& replica : replicas) {
+      if (replica->get_stream() != stream) add_replica(std::move(replica));
+    }
+  }
   // Must follow each input of `replica`.
   void update_timeout(const Replica& replica) {
     timeouts_.set_time(indexes_.at(replica.get_stream()), replica.get_next_timeout());

@@ -12,7 +12,8 @@ constexpr Duration kDrainDuration = 2s;
 
 SeederConfig add_pool_tag(SeederConfig config) {
   std::vector<std::string> addresses;
-  std::ranges::transform(config.publishers, std::back_inserter(addresses), format_endpoint);
+  std::ranges::transform(config.publishers.empty() ? config.peers : config.publishers, std::back_inserter(addresses),
+                         format_endpoint);
   if (config.pool_tag == 0) config.pool_tag = compute_pool_tag(addresses);
   return config;
 }
@@ -32,20 +33,24 @@ Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
       prober_(control_key_, config.upload_cap, config.entropy, server_.get_output()),
       revocations_(config.key, config.upload_cap, config.revocation_storage, config.entropy,
                    std::bind_front(&Server::send_message, &server_)),
-      default_replica_(replicas_.add_replica(
-          std::make_unique<Replica>(ReplicaConfig{.key = config.key,
-                                                  .entropy = config.entropy,
-                                                  .publishers = config.publishers,
-                                                  .advertised_endpoint = config.advertised_endpoint,
-                                                  .upload_cap = config.upload_cap,
-                                                  .signature_cache = config.signature_cache,
-                                                  .final_commit_storage = config.final_commit_storage,
-                                                  .site = config.site,
-                                                  .pool_tag = config_.pool_tag},
-                                    server_, prober_, capped_output_))) {}
+      catalog_exchange_({config.key, config.entropy, config_.pool_tag, config.signature_cache}, server_) {
+  if (!config.publishers.empty()) add_replica(config.key, config.publishers);
+}
 
 SeederStatistics Seeder::get_statistics() const {
-  SeederStatistics statistics{default_replica_.get_statistics(now_)};
+  std::vector<ReplicaStatistics> streams;
+  for (const auto& replica : replicas_.get_replicas()) streams.push_back(replica->get_statistics(now_));
+  const auto representative = std::ranges::find_if(streams, [](const ReplicaStatistics& each) {
+    return each.stream_name.empty() || (each.is_registered && each.is_accepting && !each.is_cut_off);
+  });
+  // Between streams, a seeder that hears its peers is ready for the next one.
+  const bool is_registered = find_registered_replica(now_) != nullptr;
+  SeederStatistics statistics{representative != streams.end()
+                                  ? *representative
+                                  : ReplicaStatistics{.is_registered = is_registered,
+                                                      .is_accepting = !is_registered && revocations_.is_current() &&
+                                                                      !revocations_.is_isolated()}};
+  statistics.streams = std::move(streams);
   statistics.is_draining = drain_end_time_ != kNever;
   statistics.key_fingerprint = compute_key_fingerprint(config_.key.publisher_public_key);
   statistics.revoked_token_count = server_.get_host_state().denials.revoked_token_count;
@@ -60,21 +65,30 @@ void Seeder::set_advertised_endpoint(const Endpoint& endpoint) {
 }
 
 void Seeder::set_publishers(TimePoint now, const std::vector<Endpoint>& publishers) {
+  Replica* replica = replicas_.find_replica(kDefaultStream);
+  if (replica == nullptr) return;
   config_.publishers = publishers;
-  default_replica_.get_publisher_client().set_publishers(now, publishers);
-  replicas_.update_timeout(default_replica_);
+  replica->get_publisher_client().set_publishers(now, publishers);
+  replicas_.update_timeout(*replica);
 }
 
 void Seeder::receive_datagram(TimePoint now, const Datagram& datagram) {
-  if (datagram.payload.empty()) return;
+  const std::optional<StreamNumber> stream = peek_stream(datagram.payload);
+  if (!stream) return;
   advance_time(now);
   const auto type = static_cast<MessageType>(datagram.payload[0]);
   if (type == MessageType::kRequest || type == MessageType::kHello) return server_.receive_datagram(now, datagram);
   if (type == MessageType::kCorruptionReport) {
-    if (const auto report = server_.accept_corruption_report(now, datagram)) forward_corruption_report(now, *report);
-  } else if (default_replica_.receive_datagram(now, datagram)) {
-    apply_changes(now, default_replica_);
-  } else {
+    if (const auto report = server_.accept_corruption_report(now, datagram))
+      forward_corruption_report(now, *stream, *report);
+  } else if (has_message_type(datagram.payload, ControlType::kCatalog) ||
+             has_message_type(datagram.payload, ControlType::kLeaseRequest)) {
+    catalog_exchange_.receive_datagram(now, datagram);
+    apply_catalog(now);
+  } else if (Replica* replica = replicas_.find_replica(*stream);
+             replica != nullptr && replica->receive_datagram(now, datagram)) {
+    apply_changes(now, *replica);
+  } else if (*stream == kDefaultStream) {
     receive_host_message(now, datagram);
   }
 }
@@ -82,8 +96,8 @@ void Seeder::receive_datagram(TimePoint now, const Datagram& datagram) {
 void Seeder::receive_host_message(TimePoint now, const Datagram& datagram) {
   if (const auto probe = authenticate_control_message<UplinkProbe>(datagram.payload, control_key_)) {
     prober_.receive_probe(now, datagram, *probe);
-    for (const auto& replica : replicas_.get_replicas()) replica->set_upload_rate(prober_.get_rate());
-    publish_content(now, default_replica_);
+    update_upload_rates();
+    publish_host_state(now);
   } else if (const auto report = authenticate_control_message<ViewerReport>(datagram.payload, control_key_)) {
     viewer_counter_.receive_report(now, datagram.source, *report);
   } else if (revocations_.receive_datagram(now, datagram) && revocations_.is_current()) {
@@ -95,22 +109,25 @@ void Seeder::receive_host_message(TimePoint now, const Datagram& datagram) {
   }
 }
 
-void Seeder::forward_corruption_report(TimePoint now, const ForwardedReport& report) {
+void Seeder::forward_corruption_report(TimePoint now, StreamNumber stream, const ForwardedReport& report) {
   advance_time(now);
-  default_replica_.get_publisher_client().forward_corruption_report(now, report);
-  replicas_.update_timeout(default_replica_);
+  Replica* replica = replicas_.find_replica(stream);
+  if (replica == nullptr) return;
+  replica->get_publisher_client().forward_corruption_report(now, report);
+  replicas_.update_timeout(*replica);
 }
 
 void Seeder::process_timeouts(TimePoint now) {
   advance_time(now);
   if (now >= next_update_time_) {
     next_update_time_ = now + kSeederUpdateInterval;
-    revocations_.send_due_messages(now, default_replica_.get_members(), config_.publishers);
-    viewer_counter_.count_viewers(now, default_replica_.get_content()->read_clock(now));
+    revocations_.send_due_messages(now, *neighbors_, list_revocation_sources(now));
+    viewer_counter_.count_viewers(now);
+    publish_host_state(now);
+    update_catalog(now);
     finish_drain(now);
   }
-  if (now >= prober_.get_next_timeout())
-    prober_.send_train(now, default_replica_.get_members(), default_replica_.get_own_endpoint());
+  if (now >= prober_.get_next_timeout()) prober_.send_train(now, *neighbors_, own_endpoint_);
   while (Replica* replica = replicas_.find_due_replica(now)) {
     replica->process_timeouts(now);
     apply_changes(now, *replica);
@@ -127,9 +144,9 @@ void Seeder::begin_shutdown(TimePoint now) {
   if (drain_end_time_ != kNever) return;
   advance_time(now);
   drain_end_time_ = now + kDrainDuration;
+  publish_host_state(now);
   for (const auto& replica : replicas_.get_replicas()) {
     replica->begin_drain(now);
-    publish_content(now, *replica);
     replicas_.update_timeout(*replica);
   }
 }
@@ -137,16 +154,49 @@ void Seeder::begin_shutdown(TimePoint now) {
 void Seeder::advance_time(TimePoint now) {
   BRAIDCAST_ASSERT(now >= now_);
   if (now - std::exchange(now_, now) < kSeederPauseThreshold) return;
+  publish_host_state(now);
+  if (replicas_.find_replica(kDefaultStream) == nullptr) {
+    for (ContentSink* sink : sinks_) sink->remove_stream(now, kDefaultStream);
+  }
   for (const auto& replica : replicas_.get_replicas()) {
     replica->restart_catch_up(now);
     publish_content(now, *replica);
   }
 }
 
+void Seeder::update_upload_rates() {
+  for (const auto& replica : replicas_.get_replicas())
+    replica->set_upload_rate(prober_.get_rate(), replicas_.get_replicas().size());
+}
+
+const Replica* Seeder::find_registered_replica(TimePoint now) const {
+  const auto replicas = replicas_.get_replicas();
+  const auto replica = std::ranges::find_if(replicas, [&](const auto& each) { return each->is_registered(now); });
+  return replica == replicas.end() ? nullptr : replica->get();
+}
+
+void Seeder::update_neighbors(TimePoint now) {
+  const Replica* replica = find_registered_replica(now);
+  // Without any publisher, a replica still learns of members from its peers.
+  if (replica == nullptr) replica = replicas_.get_replicas().front().get();
+  if (replica->get_members()->empty()) return;
+  if (neighbors_ != replica->get_members()) neighbors_ = replica->get_members();
+  own_endpoint_ = replica->get_own_endpoint();
+}
+
+std::vector<Endpoint> Seeder::list_revocation_sources(TimePoint now) const {
+  std::vector<Endpoint> sources;
+  if (find_registered_replica(now) == nullptr) sources = catalog_exchange_.list_contacts();
+  for (const auto* list : {&config_.publishers, &config_.peers})
+    sources.insert(sources.end(), list->begin(), list->end());
+  return sources;
+}
+
 void Seeder::apply_changes(TimePoint now, Replica& replica) {
   if (replica.has_changes()) {
     replica.update_replication(now);
-    if (!revocations_.is_current()) revocations_.advance_catch_up(now, replica.get_members(), config_.publishers);
+    update_neighbors(now);
+    if (!revocations_.is_current()) revocations_.advance_catch_up(now, *neighbors_, list_revocation_sources(now));
     replica.update_admission_state(now, revocations_.is_current());
     publish_content(now, replica);
   }
@@ -154,21 +204,21 @@ void Seeder::apply_changes(TimePoint now, Replica& replica) {
 }
 
 void Seeder::publish_content(TimePoint now, Replica& replica) {
-  if (!replica.update_content(now, publish_host_state(now))) return;
+  if (!replica.update_content(now)) return;
   for (ContentSink* sink : sinks_) sink->set_content(now, replica.get_content());
 }
 
-bool Seeder::publish_host_state(TimePoint now) {
+void Seeder::publish_host_state(TimePoint now) {
   const RevocationLog& log = revocations_.get_log();
   const HostState state{.is_draining = drain_end_time_ != kNever,
                         .uplink_fraction = prober_.get_rate_fraction(),
                         .may_drop_packets = prober_.has_recent_loss(now),
                         .denials = {log.get_token_ids(), log.get_token_count(), viewer_counter_.get_excess_viewers()},
                         .site = config_.site,
-                        .pool_tag = config_.pool_tag};
-  if (state == server_.get_host_state()) return false;
+                        .pool_tag = config_.pool_tag,
+                        .neighbors = neighbors_};
+  if (state == server_.get_host_state()) return;
   for (ContentSink* sink : sinks_) sink->set_host_state(now, state);
-  return true;
 }
 
 void Seeder::finish_drain(TimePoint now) {

@@ -4,6 +4,7 @@
 
 #include "protocol/keys.h"
 #include "protocol/node.h"
+#include "seeder/catalog_exchange.h"
 #include "seeder/replica_set.h"
 #include "seeder/viewer_counter.h"
 #include "serve/revocation_exchange.h"
@@ -14,27 +15,30 @@ namespace braidcast {
 
 struct SeederConfig {
   SeederKey key;
-  Secret entropy{};  // Fresh for each process.
-  std::vector<Endpoint> publishers;
-  Endpoint advertised_endpoint;  // With an unspecified address, the publisher uses the source address that it sees.
+  Secret entropy{};                  // Fresh for each process.
+  std::vector<Endpoint> publishers;  // Of the default stream. Without any, the seeder carries only named streams.
+  Endpoint advertised_endpoint;      // With an unspecified address, the publisher uses the source address that it sees.
   DataRate upload_cap;
   Duration unix_time_offset{};  // Unix time minus the node's time.
   SignatureCache* signature_cache = nullptr;
   RevocationStorage* revocation_storage = nullptr;
   FinalCommitStorage final_commit_storage;
   SiteId site = kDefaultSite;
-  PoolTag pool_tag = 0;  // For a driver that knows the host names. With 0, it derives from the endpoints.
+  PoolTag pool_tag = 0;         // For a driver that knows the host names. With 0, it derives from the endpoints.
+  std::vector<Endpoint> peers;  // From which it learns of the named streams. It may be among them.
 };
 
+// The base is that of the default stream, or without one that of any stream that accepts viewers.
 struct SeederStatistics : ReplicaStatistics {
   bool is_draining = false;
   std::uint32_t key_fingerprint = 0;
   std::size_t revoked_token_count = 0;
   ServerStatistics server;
+  std::vector<ReplicaStatistics> streams;
 };
 
 // Hosts one Replica for each stream, and has what they share: the server with its upload cap and CPU estimate, the
-// measurement of the uplink, revocations and viewer limits.
+// measurement of the uplink, the catalog of named streams, revocations and viewer limits.
 class Seeder : public Node {
  public:
   Seeder(const SeederConfig& config, NodeOutput& output);
@@ -46,8 +50,9 @@ class Seeder : public Node {
   // For a driver that learns of changed addresses.
   void set_advertised_endpoint(const Endpoint& endpoint);
   void set_publishers(TimePoint now, const std::vector<Endpoint>& publishers);
+  void set_peers(const std::vector<Endpoint>& peers) { config_.peers = peers; }
   // For a report that the server of another thread has received.
-  void forward_corruption_report(TimePoint now, const ForwardedReport& report);
+  void forward_corruption_report(TimePoint now, StreamNumber stream, const ForwardedReport& report);
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
   void process_timeouts(TimePoint now) override;
@@ -71,11 +76,22 @@ class Seeder : public Node {
 
   void receive_host_message(TimePoint now, const Datagram& datagram);
   void advance_time(TimePoint now);
+  // These three are in seeder_streams.cpp.
+  Replica& add_replica(const SeederKey& key, const std::vector<Endpoint>& publishers);
+  // Starts and stops replicas until they match the catalog.
+  void apply_catalog(TimePoint now);
+  void update_catalog(TimePoint now);
+
+  void update_upload_rates();
+  void update_neighbors(TimePoint now);
+  // The servers beside the neighbors that may have revocations.
+  [[nodiscard]] std::vector<Endpoint> list_revocation_sources(TimePoint now) const;
+  // The oldest replica that a publisher answers, or null.
+  [[nodiscard]] const Replica* find_registered_replica(TimePoint now) const;
   // Acts on what the last input of `replica` changed.
   void apply_changes(TimePoint now, Replica& replica);
   void publish_content(TimePoint now, Replica& replica);
-  // Returns whether the state has changed.
-  bool publish_host_state(TimePoint now);
+  void publish_host_state(TimePoint now);
   void finish_drain(TimePoint now);
 
   NodeOutput& output_;
@@ -86,9 +102,14 @@ class Seeder : public Node {
   std::vector<ContentSink*> sinks_{&server_};
   UplinkProber prober_;
   RevocationExchange revocations_;
-  ViewerCounter viewer_counter_{control_key_, capped_output_};
+  ViewerCounter viewer_counter_{control_key_, capped_output_, config_.unix_time_offset};
   ReplicaSet replicas_;
-  Replica& default_replica_;
+  CatalogExchange catalog_exchange_;
+  std::uint64_t applied_catalog_change_count_ = 0;
+  std::uint64_t started_replica_count_ = 0;
+  // The members of one stream, with which it exchanges all that belongs to the pool. They outlast that stream.
+  std::shared_ptr<const std::vector<MemberRecord>> neighbors_ = std::make_shared<std::vector<MemberRecord>>();
+  Endpoint own_endpoint_;  // Among them.
 
   TimePoint now_ = kDistantPast;
   TimePoint next_update_time_ = kDistantPast;

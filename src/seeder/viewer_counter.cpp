@@ -9,8 +9,10 @@ constexpr Duration kCountInterval = 500ms;
 // Viewers are counted at an instant this long ago, for which the reports have arrived. A viewer that had stopped by
 // then does not count, although its connections may still be open.
 constexpr Duration kSampleAge = kViewerReportInterval + 1500ms;
-// Seeders date a request by its arrival, on clocks that run ahead by up to a round trip. So a viewer's last request may
-// seem later than its successor's start, by less than this.
+// A report's times are taken as they are unless its clock differs by more than this, including its delay. All counters
+// then order viewers alike, and a wrong wall clock still denies no viewer.
+constexpr Duration kMaxClockError = 500ms;
+// So a viewer's last request may seem later than its successor's start, by less than this.
 constexpr Duration kMinOverlap = 1500ms;
 constexpr Duration kSessionLifetime = 10s;
 // After this many consecutive short intervals of activity, a viewer is not suspended, but plays from its buffer during
@@ -45,15 +47,18 @@ void ViewerCounter::Session::add_activity(const ViewerActivity& activity) {
 }
 
 void ViewerCounter::receive_report(TimePoint now, const Endpoint& source, const ViewerReport& report) {
-  if (report.epoch != epoch_) return;
-  ViewerReport reply{.is_reply = true, .epoch = epoch_};
-  for (const ViewerActivity& entry : report.entries) {
+  const Duration clock_error = now.time_since_epoch() + unix_time_offset_ - report.send_time.time_since_epoch();
+  const Duration correction = abs(clock_error) > kMaxClockError ? clock_error : Duration{};
+  ViewerReport reply{.is_reply = true};
+  for (const ViewerActivity& reported_entry : report.entries) {
+    ViewerActivity entry = reported_entry;
+    for (StreamTime* time : {&entry.start_time, &entry.request_time, &entry.activity_start_time}) *time += correction;
     const ViewerKey viewer{entry.token_id, entry.viewer_id};
     if (report.is_reply) {
       deny_viewer(now, viewer);
     } else if (denial_expiry_times_.contains(viewer)) {
       deny_viewer(now, viewer);
-      reply.entries.push_back(entry);
+      reply.entries.push_back(reported_entry);
     } else if (session_count_ < kMaxSessionCount) {
       Token& token = tokens_[entry.token_id];
       token.viewer_limit = entry.viewer_limit;
@@ -67,15 +72,15 @@ void ViewerCounter::receive_report(TimePoint now, const Endpoint& source, const 
   if (!reply.entries.empty()) output_.send_message(source, encode_message(reply, control_key_, buffer));
 }
 
-void ViewerCounter::count_viewers(TimePoint now, const ClockReading& clock) {
-  if (std::exchange(epoch_, clock.epoch) != clock.epoch) tokens_.clear();
+void ViewerCounter::count_viewers(TimePoint now) {
+  const StreamTime time{now.time_since_epoch() + unix_time_offset_};
   if (now < count_time_) return;
   count_time_ = now + kCountInterval;
   session_count_ = 0;
   for (auto& [token_id, token] : tokens_) {
     absl::erase_if(token.sessions,
-                   [&](const auto& item) { return abs(clock.time - item.second.request_time) > kSessionLifetime; });
-    if (token.sessions.size() > token.viewer_limit) count_token_viewers(now, clock.time - kSampleAge, token_id, token);
+                   [&](const auto& item) { return abs(time - item.second.request_time) > kSessionLifetime; });
+    if (token.sessions.size() > token.viewer_limit) count_token_viewers(now, time - kSampleAge, token_id, token);
     session_count_ += token.sessions.size();
   }
   absl::erase_if(tokens_, [](const auto& item) { return item.second.sessions.empty(); });

@@ -11,11 +11,12 @@ namespace braidcast {
 // token's limit, by its own count or by another seeder's. The latest viewers stay, so that a restart always plays.
 class ViewerCounter {
  public:
-  ViewerCounter(const MessageKey& control_key, NodeOutput& output) : control_key_(control_key), output_(output) {}
+  ViewerCounter(const MessageKey& control_key, NodeOutput& output, Duration unix_time_offset = {})
+      : control_key_(control_key), output_(output), unix_time_offset_(unix_time_offset) {}
 
   void receive_report(TimePoint now, const Endpoint& source, const ViewerReport& report);
   // Call it at least once a second.
-  void count_viewers(TimePoint now, const ClockReading& clock);
+  void count_viewers(TimePoint now);
 
   [[nodiscard]] const std::shared_ptr<const ViewerKeySet>& get_excess_viewers() const { return excess_viewers_; }
 
@@ -43,7 +44,7 @@ class ViewerCounter {
 
   MessageKey control_key_;
   NodeOutput& output_;
-  SegmentNumber epoch_ = 0;
+  Duration unix_time_offset_;
   TimePoint count_time_ = kDistantPast;
   absl::flat_hash_map<std::uint64_t, Token> tokens_;
   std::size_t session_count_ = 0;

@@ -13,6 +13,10 @@ constexpr std::uint64_t kMaxExpiryUnixSeconds = 1'000'000'000'000;
 
 std::int64_t get_period(TimePoint now) { return (now - kDistantPast) / kWelcomeLifetime; }
 
+bool may_fetch_stream(const Claims& claims, const SeederKey& stream_key) {
+  return claims.role == Claims::Role::kSeeder || claims.covers_stream(stream_key.get_stream_name());
+}
+
 }  // namespace
 
 // Only this process computes and verifies cookies, so the host's byte order is sufficient.
@@ -31,12 +35,18 @@ Authenticator::Authenticator(const ServerConfig& config)
       address_token_key_(derive_mac_key(config.entropy, "server address token")) {}
 
 std::variant<MessageKey, Refusal::Reason> Authenticator::verify_hello(TimePoint now, const Datagram& datagram,
-                                                                      const Hello& hello) const {
+                                                                      const Hello& hello,
+                                                                      const SeederKey* stream_key) const {
   if (hello.version != kProtocolVersion) return Refusal::Reason::kUnsupportedVersion;
-  const MessageKey key = derive_handshake_key(derive_credential(config_.key, hello.claims));
+  // A viewer has one secret for all streams, so only a valid token learns which of them exist.
+  Credential credential = derive_credential(stream_key != nullptr ? *stream_key : config_.key, hello.claims);
+  credential.stream = peek_stream(datagram.payload).value_or(kDefaultStream);
+  const MessageKey key = derive_handshake_key(credential);
   if (!verify_mac(datagram.payload, key)) return Refusal::Reason::kWrongCredential;
   if (get_expiry_time(hello.claims) <= now) return Refusal::Reason::kExpiredToken;
   if (hello.claims.role == Claims::Role::kViewer && !config_.accepts_viewers) return Refusal::Reason::kWrongRole;
+  if (stream_key == nullptr) return Refusal::Reason::kUnknownStream;
+  if (!may_fetch_stream(hello.claims, *stream_key)) return Refusal::Reason::kStreamNotInToken;
   return key;
 }
 
@@ -45,7 +55,7 @@ ConnectionId Authenticator::create_connection_id(TimePoint now, const Endpoint& 
 }
 
 std::optional<MessageKey> Authenticator::verify_opening(TimePoint now, const Datagram& datagram, ConnectionId id,
-                                                        const ConnectionOpening& opening) {
+                                                        const ConnectionOpening& opening, const SeederKey& stream_key) {
   expire_retired_ids(now);
   if (id != compute_connection_id(period_, datagram.source, opening) &&
       id != compute_connection_id(period_ - 1, datagram.source, opening)) {
@@ -53,8 +63,8 @@ std::optional<MessageKey> Authenticator::verify_opening(TimePoint now, const Dat
   }
   if (retired_ids_.contains(id) || previous_retired_ids_.contains(id)) return std::nullopt;
   if (opening.claims.role == Claims::Role::kViewer && retired_ids_.size() >= kMaxRetiredIdCount) return std::nullopt;
-  if (get_expiry_time(opening.claims) <= now) return std::nullopt;
-  const MessageKey key = derive_connection_key(derive_credential(config_.key, opening.claims), opening.nonce, id);
+  if (get_expiry_time(opening.claims) <= now || !may_fetch_stream(opening.claims, stream_key)) return std::nullopt;
+  const MessageKey key = derive_connection_key(derive_credential(stream_key, opening.claims), opening.nonce, id);
   if (!verify_mac(datagram.payload, key)) return std::nullopt;
   return key;
 }

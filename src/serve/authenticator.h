@@ -19,14 +19,16 @@ class Authenticator {
  public:
   explicit Authenticator(const ServerConfig& config);
 
-  // `datagram` is the encoded `hello`. Returns the handshake key, or why the Hello is refused.
+  // `datagram` is the encoded `hello`. Returns the handshake key, or why the Hello is refused. `stream_key` is that of
+  // the stream that it names, or null if the server lacks that stream.
   [[nodiscard]] std::variant<MessageKey, Refusal::Reason> verify_hello(TimePoint now, const Datagram& datagram,
-                                                                       const Hello& hello) const;
+                                                                       const Hello& hello,
+                                                                       const SeederKey* stream_key) const;
   [[nodiscard]] ConnectionId create_connection_id(TimePoint now, const Endpoint& source, const Hello& hello) const;
 
   // `datagram` is an encoded Request for `id`. Returns the connection key if it may open that connection.
   [[nodiscard]] std::optional<MessageKey> verify_opening(TimePoint now, const Datagram& datagram, ConnectionId id,
-                                                         const ConnectionOpening& opening);
+                                                         const ConnectionOpening& opening, const SeederKey& stream_key);
   // Makes verify_opening reject `id`, so that a recorded opening cannot be replayed.
   void retire_connection_id(TimePoint now, TimePoint open_time, ConnectionId id);
 
@@ -34,6 +36,7 @@ class Authenticator {
   [[nodiscard]] bool verify_address_token(TimePoint now, const Endpoint& source, ConnectionId id,
                                           std::uint64_t token) const;
 
+  [[nodiscard]] const SeederKey& get_key() const { return config_.key; }
   // In the node's time, or kNever.
   [[nodiscard]] TimePoint get_expiry_time(const Claims& claims) const;
   [[nodiscard]] Duration get_unix_time_offset() const { return config_.unix_time_offset; }

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/endpoint.h"
+#include "protocol/identifiers.h"
 
 namespace braidcast {
 
@@ -11,11 +12,13 @@ namespace braidcast {
 // them all. It is a direct-mapped cache, so a collision costs only a second Welcome.
 class HelloFilter {
  public:
-  void record_welcome(TimePoint now, const Endpoint& client) { entries_[compute_index(client)] = {client, now}; }
+  void record_welcome(TimePoint now, const Endpoint& client, StreamNumber stream) {
+    entries_[compute_index(client)] = {client, stream, now};
+  }
 
-  [[nodiscard]] bool has_welcome_after(TimePoint time, const Endpoint& client) const {
+  [[nodiscard]] bool has_welcome_after(TimePoint time, const Endpoint& client, StreamNumber stream) const {
     const Entry& entry = entries_[compute_index(client)];
-    return entry.client == client && entry.welcome_time > time;
+    return entry.client == client && entry.stream == stream && entry.welcome_time > time;
   }
 
  private:
@@ -23,6 +26,7 @@ class HelloFilter {
 
   struct Entry {
     Endpoint client;
+    StreamNumber stream = kDefaultStream;
     TimePoint welcome_time = kDistantPast;
   };
 

@@ -29,6 +29,7 @@ class RevocationExchange {
   [[nodiscard]] const RevocationLog& get_log() const { return log_; }
   // Whether the log may decide which viewers are admitted.
   [[nodiscard]] bool is_current() const { return catch_up_.is_current(); }
+  [[nodiscard]] bool is_isolated() const { return contact_time_ == kNever; }
 
  private:
   // A share of the upload cap. These messages share a queue with heartbeats, and precede media.

@@ -33,11 +33,12 @@ constexpr std::size_t kPrefetchBatchSize = 64;
 }  // namespace
 
 Server::Server(const ServerConfig& config, NodeOutput& output)
-    : process_id_(config.process_id),
+    : event_output_(output),
+      process_id_(config.process_id),
       upload_cap_(config.upload_cap),
       upload_budget_{config.upload_cap, config.upload_cap},
       authenticator_(config),
-      viewer_reporter_(config.key),
+      viewer_reporter_(config.key, config.unix_time_offset),
       member_sampler_(derive_random_seed(config.entropy, "server member sample")),
       ledger_(config.accepts_viewers),
       output_(output),
@@ -46,7 +47,7 @@ Server::Server(const ServerConfig& config, NodeOutput& output)
     throw UserError("the upload cap is {} Mbit/s; expected at least {} Mbit/s", upload_cap_.to_mbps(),
                     kMinUploadRate.to_mbps());
   }
-  streams_.add_stream(kDefaultStream);
+  streams_.add_stream(config.key.stream);
   update_limits(kDistantPast);
 }
 
@@ -149,8 +150,7 @@ void Server::process_timeouts(TimePoint now) {
       scheduler_.schedule_connection(now, *index);
     }
   }
-  if (const ServerContent* content = find_content(kDefaultStream))
-    viewer_reporter_.send_due_reports(now, connections_, *content, output_);
+  if (host_state_.neighbors) viewer_reporter_.send_due_reports(now, connections_, *host_state_.neighbors, output_);
   scheduler_.set_load(get_load(now));
   cpu_.add_delay(scheduler_.get_cpu_backlog_duration(now));
   scheduler_.send_due_messages(now);
@@ -202,11 +202,13 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
   if (!index) {
     if (request->is_closing) expired_connections_.count_report(datagram.payload, *request, statistics_);
     if (request->is_closing || now - arrival_time > kMaxAnsweredAge) return;
-    if (now - arrival_time > kMinBacklog && reset_filter_.has_welcome_after(arrival_time, datagram.source)) return;
-    reset_filter_.record_welcome(now, datagram.source);
+    const StreamNumber stream = peek_stream(datagram.payload).value_or(kDefaultStream);
+    if (now - arrival_time > kMinBacklog && reset_filter_.has_welcome_after(arrival_time, datagram.source, stream))
+      return;
+    reset_filter_.record_welcome(now, datagram.source, stream);
     MessageBuffer buffer;
     cpu_.add_setup_work(kResetCost);
-    const Reset reset{request->connection_id, cpu_.has_recent_delay() || now - arrival_time > kMinBacklog};
+    const Reset reset{request->connection_id, cpu_.has_recent_delay() || now - arrival_time > kMinBacklog, stream};
     output_.send_unauthenticated_reply(now, datagram.source, encode_message(reset, buffer));
     return;
   }
@@ -234,12 +236,14 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
 std::optional<std::uint32_t> Server::open_connection(TimePoint now, const Datagram& datagram, const Request& request) {
   if (!request.opening || request.sequence == 0) return std::nullopt;
   const Claims& claims = request.opening->claims;
-  const std::optional<StreamIndex> stream_index = streams_.find_index(kDefaultStream);
+  const std::optional<StreamIndex> stream_index =
+      streams_.find_index(peek_stream(datagram.payload).value_or(kDefaultStream));
   if (!stream_index) return std::nullopt;
   const ServerContent& content = *streams_[*stream_index].content;
   if (!can_open_connection(claims) && !(is_accepting(content) && can_displace(claims))) return std::nullopt;
   if (host_state_.denials.find_reason(claims)) return std::nullopt;
-  const auto key = authenticator_.verify_opening(now, datagram, request.connection_id, *request.opening);
+  const auto key =
+      authenticator_.verify_opening(now, datagram, request.connection_id, *request.opening, *find_stream_key(datagram));
   if (!key) return std::nullopt;
   if (!can_open_connection(claims)) shed_connection(now);
 

@@ -44,6 +44,7 @@ class Server final : public ContentSink {
   void record_thread_times(TimePoint now, const ThreadTimes& times);
   // For a driver whose wall clock may be corrected. The expiry of open connections follows it too.
   void set_unix_time_offset(TimePoint now, Duration offset);
+  [[nodiscard]] Duration get_unix_time_offset() const { return authenticator_.get_unix_time_offset(); }
 
   // Whether work waits for a thread that has not had a steady audience yet, as after a restart of the pool.
   [[nodiscard]] bool has_startup_backlog() const { return cpu_.has_recent_delay() && !cpu_.is_settled(); }
@@ -94,6 +95,9 @@ class Server final : public ContentSink {
 
   // These are in server_admission.cpp.
   void receive_hello(TimePoint now, const Datagram& datagram);
+  // Returns null if the server lacks the stream that `datagram` names.
+  [[nodiscard]] const SeederKey* find_stream_key(const Datagram& datagram) const;
+  void refuse_hello(TimePoint now, const Datagram& datagram, const Hello& hello, Refusal::Reason reason);
   // Whether the grants of a stream's clients may grow.
   [[nodiscard]] bool is_accepting(const ServerContent& content) const {
     return content.is_accepting && !host_state_.is_draining;
@@ -112,6 +116,7 @@ class Server final : public ContentSink {
   bool shed_connection(TimePoint now);
   [[nodiscard]] ServerLoad get_load(TimePoint now) const;
 
+  NodeOutput& event_output_;
   ProcessId process_id_;
   DataRate upload_cap_;
   UploadBudget upload_budget_;
@@ -132,6 +137,7 @@ class Server final : public ContentSink {
   TimePoint min_hello_time_ = kDistantPast;  // Earlier Hellos arrived during a stall.
   TimePoint call_time_ = kDistantPast;
   TimePoint opening_time_ = kDistantPast;  // Of the latest connection.
+  TimePoint version_warning_time_ = kDistantPast;
   TimePoint shedding_time_ = kDistantPast;
   std::array<EventBudget, 2> refusal_budgets_;  // By Hello::is_playing.
   TimePoint last_retry_time_ = kDistantPast;    // The latest that a refused viewer was given.

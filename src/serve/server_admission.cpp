@@ -1,4 +1,6 @@
 // The part of Server that decides whom it serves: Welcomes, grants and shedding. See journal/overload.md.
+#include <fmt/core.h>
+
 #include "serve/server.h"
 
 namespace braidcast {
@@ -45,6 +47,8 @@ constexpr Duration kViewerBucketDuration = 4s;
 // Two segments from one of four senders, as after a stall. A CPU backlog serves no excess until it has drained.
 constexpr Duration kCpuBoundViewerBucketDuration = 8s;
 
+constexpr Duration kVersionWarningInterval = 60s;
+
 bool is_below_stream_rate(DataRate rate, const SegmentWindow& window) {
   const Commit* commit = window.get_newest_commit();
   return commit != nullptr && rate * commit->duration < DataSize{commit->media_size};
@@ -82,13 +86,15 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   const TimePoint arrival_time = std::min(datagram.arrival_time, now);
   const Duration hello_age = now - arrival_time;
   if (hello_age > kMaxHelloAge || arrival_time < min_hello_time_) return;
-  if (hello_age > kMinQueuedHelloAge && hello_filter_.has_welcome_after(arrival_time, datagram.source)) return;
+  const StreamNumber stream = peek_stream(datagram.payload).value_or(kDefaultStream);
+  if (hello_age > kMinQueuedHelloAge && hello_filter_.has_welcome_after(arrival_time, datagram.source, stream)) return;
   const auto hello = decode_message<Hello>(datagram.payload);
   if (!hello || !output_.can_queue_handshake_reply()) return;
-  const ServerContent& content = *find_content(kDefaultStream);
-  const DataRate available_rate = is_accepting(content) ? compute_offer(*hello) : DataRate{};
+  const ServerContent* stream_content = find_content(stream);
+  const bool accepts_clients = stream_content != nullptr && is_accepting(*stream_content);
+  const DataRate available_rate = accepts_clients ? compute_offer(*hello) : DataRate{};
   const bool is_viewer = hello->claims.role == Claims::Role::kViewer && (!hello->is_survey || hello->claims.is_issued);
-  const bool is_refusal = is_viewer && available_rate == DataRate{} && is_accepting(content);
+  const bool is_refusal = is_viewer && available_rate == DataRate{} && accepts_clients;
   // Waiting viewers must not use up the answers for those that play. Both back off if they get none.
   EventBudget& refusal_budget = refusal_budgets_[hello->is_playing ? 1 : 0];
   const bool is_budgeted = is_viewer && ledger_.is_cpu_bound() &&
@@ -96,19 +102,17 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   if (is_budgeted && refusal_budget.is_exhausted(now)) return;
 
   MessageBuffer buffer;
-  auto result = authenticator_.verify_hello(now, datagram, *hello);
+  const SeederKey* stream_key = find_stream_key(datagram);
+  auto result = authenticator_.verify_hello(now, datagram, *hello, stream_key);
   const auto denial = host_state_.denials.find_reason(hello->claims);
   if (denial && std::holds_alternative<MessageKey>(result)) result = *denial;
-  if (const auto* reason = std::get_if<Refusal::Reason>(&result)) {
-    output_.send_unauthenticated_reply(now, datagram.source,
-                                       encode_message(make_refusal(datagram.payload, *hello, *reason), buffer));
-    return;
-  }
+  if (const auto* reason = std::get_if<Refusal::Reason>(&result)) return refuse_hello(now, datagram, *hello, *reason);
 
+  const ServerContent& content = *stream_content;
   statistics_.viewer_hello_count += is_viewer ? 1 : 0;
   statistics_.refused_hello_count += is_viewer && available_rate == DataRate{} ? 1 : 0;
   // A viewer also waits after an outage of its own link, or while the seeders start.
-  if (is_viewer && hello->is_waiting && is_accepting(content) && is_below_stream_rate(available_rate, content.window))
+  if (is_viewer && hello->is_waiting && accepts_clients && is_below_stream_rate(available_rate, content.window))
     ++statistics_.refused_retry_count;
   Welcome welcome{.nonce = hello->nonce,
                   .connection_id = authenticator_.create_connection_id(now, datagram.source, *hello),
@@ -121,6 +125,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   if (is_viewer && !is_refusal) record_offer(now, *hello, hello_age);
   welcome.hello_age = hello_age;
   welcome.process_id = process_id_;
+  if (hello->claims.role == Claims::Role::kViewer) welcome.certificate = stream_key->certificate;
   welcome.site = host_state_.site;
   welcome.pool_tag = host_state_.pool_tag;
   welcome.has_open_stream = content.has_open_stream;
@@ -130,7 +135,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   if (is_viewer)
     welcome.load.utilization =
         std::max(welcome.load.utilization, std::min(static_cast<float>(queue_fraction), kMaxHandshakeUtilization));
-  hello_filter_.record_welcome(now, datagram.source);
+  hello_filter_.record_welcome(now, datagram.source, stream);
   if (is_budgeted) refusal_budget.add_event(now, max_rate);
   if (is_refusal) welcome.retry_delay = assign_retry_delay(now, hello->is_playing, max_rate / 2);
   if (hello->is_survey) welcome.media_rate = content.window.get_media_rate();
@@ -143,10 +148,26 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   }
 }
 
+const SeederKey* Server::find_stream_key(const Datagram& datagram) const {
+  const ServerContent* content = find_content(peek_stream(datagram.payload).value_or(kDefaultStream));
+  return content == nullptr ? nullptr : content->key ? content->key.get() : &authenticator_.get_key();
+}
+
+void Server::refuse_hello(TimePoint now, const Datagram& datagram, const Hello& hello, Refusal::Reason reason) {
+  MessageBuffer buffer;
+  output_.send_unauthenticated_reply(now, datagram.source,
+                                     encode_message(make_refusal(datagram.payload, hello, reason), buffer));
+  if (reason != Refusal::Reason::kUnsupportedVersion || now - version_warning_time_ < kVersionWarningInterval) return;
+  version_warning_time_ = now;
+  event_output_.emit_event(
+      LogEvent{LogEvent::Level::kWarning, fmt::format("refused the client at {}: {}", format_endpoint(datagram.source),
+                                                      describe_version_mismatch(hello.version))});
+}
+
 bool Server::verify_epoch_report(TimePoint now, const Datagram& datagram, const EpochReport& epoch_report) const {
   return epoch_report.recipient == process_id_ && !host_state_.denials.find_reason(epoch_report.claims) &&
          std::holds_alternative<MessageKey>(
-             authenticator_.verify_hello(now, datagram, {.claims = epoch_report.claims}));
+             authenticator_.verify_hello(now, datagram, {.claims = epoch_report.claims}, find_stream_key(datagram)));
 }
 
 void Server::record_offer(TimePoint now, const Hello& hello, Duration hello_age) {

@@ -14,6 +14,7 @@ struct HostState {
   Denials denials;
   SiteId site = kDefaultSite;
   PoolTag pool_tag = 0;
+  std::shared_ptr<const std::vector<MemberRecord>> neighbors;  // The seeders that count viewers. May be null.
 
   bool operator==(const HostState&) const = default;
 };
@@ -27,7 +28,8 @@ struct ServerContent {
   Duration clock_offset{};   // Stream time minus the node's time.
   bool is_accepting = true;  // False while catching up or stale: new connections get no committed rate.
   CorruptionFlags corruption_flags;
-  bool has_open_stream = false;  // As in a Welcome.
+  bool has_open_stream = false;          // As in a Welcome.
+  std::shared_ptr<const SeederKey> key;  // Null for that of the server's configuration.
 
   [[nodiscard]] ClockReading read_clock(TimePoint now) const {
     return {clock_epoch, StreamTime{clock_epoch != 0 ? now.time_since_epoch() + clock_offset : Duration{}}};

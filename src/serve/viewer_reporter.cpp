@@ -26,16 +26,16 @@ std::size_t select_member(std::span<const std::uint64_t> member_hashes, std::uin
 }  // namespace
 
 void ViewerReporter::send_due_reports(TimePoint now, std::span<const Connection> connections,
-                                      const ServerContent& content, PacedOutput& output) {
-  if (now < report_time_ || content.clock_epoch == 0 || !content.members || content.members->empty()) return;
+                                      std::span<const MemberRecord> members, PacedOutput& output) {
+  if (now < report_time_ || members.empty()) return;
   report_time_ = kNever;
-  const std::vector<MemberRecord>& members = *content.members;
+  const auto to_unix_time = [this](TimePoint time) { return StreamTime{time.time_since_epoch() + unix_time_offset_}; };
   std::vector<std::uint64_t> member_hashes(members.size());
   std::ranges::transform(members, member_hashes.begin(), [this](const MemberRecord& member) {
     return hash_endpoint(control_key_.mac_key, member.endpoint);
   });
-  const std::uint64_t period = content.read_clock(now).time.time_since_epoch() / kCounterPeriod;
-  std::vector<ViewerReport> reports(members.size(), {.epoch = content.clock_epoch});
+  const std::uint64_t period = to_unix_time(now).time_since_epoch() / kCounterPeriod;
+  std::vector<ViewerReport> reports(members.size(), {.send_time = to_unix_time(now)});
   const auto send_report = [&](std::size_t index) {
     MessageBuffer buffer;
     output.send_owner_message(now, members[index].endpoint, encode_message(reports[index], control_key_, buffer));
@@ -46,10 +46,10 @@ void ViewerReporter::send_due_reports(TimePoint now, std::span<const Connection>
     if (claims.viewer_limit == 0) continue;
     add_connection(now, claims);
     const auto add_entry = [&](std::size_t index) {
-      reports[index].entries.push_back(
-          {claims.token_id, claims.viewer_id, claims.viewer_limit,
-           content.read_clock(connection.viewer_start_time).time, content.read_clock(connection.request_time).time,
-           content.read_clock(connection.open_time + connection.activity_start_offset).time});
+      reports[index].entries.push_back({claims.token_id, claims.viewer_id, claims.viewer_limit,
+                                        to_unix_time(connection.viewer_start_time),
+                                        to_unix_time(connection.request_time),
+                                        to_unix_time(connection.open_time + connection.activity_start_offset)});
       if (reports[index].entries.size() == ViewerReport::kMaxEntryCount) send_report(index);
     };
     add_entry(select_member(member_hashes, claims.token_id + period));

@@ -1,5 +1,6 @@
 // Whatever a decoder accepts must encode to the same bytes, apart from the MAC, unknown extensions and padding.
 #include "fuzz/fuzz_support.h"
+#include "protocol/catalog_messages.h"
 #include "protocol/receive_queue.h"
 #include "protocol/token_messages.h"
 #include "protocol/wire.h"
@@ -76,6 +77,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_encoding(decode_control_message<UplinkProbe>(payload), payload);
   check_encoding(decode_control_message<RevocationMessage>(payload), payload);
   check_encoding(decode_control_message<ViewerReport>(payload), payload);
+  check_encoding(decode_control_message<LeaseRequest>(payload), payload);
+  check_encoding(decode_control_message<LeaseReply>(payload), payload);
+  check_encoding(decode_control_message<CatalogMessage>(payload), payload);
   check_observer(payload);
   return 0;
 }

@@ -35,6 +35,11 @@ bool has_partial_line(const std::string& path) {
 
 std::int64_t to_whole_milliseconds(Duration duration) { return duration / 1ms; }
 
+// A stream's name needs no escaping.
+std::string format_stream_field(std::string_view name) {
+  return name.empty() ? "" : fmt::format(R"(,"stream":"{}")", name);
+}
+
 }  // namespace
 
 EventLog::EventLog(const std::string& path)
@@ -46,6 +51,14 @@ EventLog::EventLog(const std::string& path)
             log_error("--events {}: cannot write: {}; the stream continues without events", path, format_errno(error));
           },
           path) {}
+
+void EventLog::write_stored(SegmentNumber segment, std::string_view stream_name) {
+  write_event("stored", segment, format_stream_field(stream_name));
+}
+
+void EventLog::write_evicted(SegmentNumber segment, std::string_view stream_name) {
+  write_event("evicted", segment, format_stream_field(stream_name));
+}
 
 void EventLog::write_published(const PublishedEvent& event) {
   const SegmentDescriptor& descriptor = event.commit.descriptor;

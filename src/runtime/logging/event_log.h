@@ -13,8 +13,9 @@ class EventLog {
   explicit EventLog(const std::string& path);
 
   void write_published(const PublishedEvent& event);
-  void write_stored(SegmentNumber segment) { write_event("stored", segment, {}); }
-  void write_evicted(SegmentNumber segment) { write_event("evicted", segment, {}); }
+  // `stream_name` is empty for the default stream.
+  void write_stored(SegmentNumber segment, std::string_view stream_name = {});
+  void write_evicted(SegmentNumber segment, std::string_view stream_name = {});
   // `unix_time` is when the segment was released or skipped. A positive `lateness` is the time since its deadline.
   void write_played(SegmentNumber segment, ByteView media, Duration unix_time = read_unix_time(),
                     Duration lateness = {}, bool is_unverified = false);

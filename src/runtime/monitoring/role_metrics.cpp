@@ -56,6 +56,22 @@ void add_admission_metrics(const SeederStatistics& statistics, MonitorSnapshot& 
   if (connection_count > 0) metric.labels = {{"token_id", fmt::format("{:016x}", token_id)}};
 }
 
+void add_stream_metrics(const std::vector<ReplicaStatistics>& streams, MonitorSnapshot& snapshot) {
+  snapshot.add_metric("seeder_streams", streams.size(), "Streams that it carries");
+  const auto add_series = [&](const char* name, auto field, const char* description) {
+    for (const ReplicaStatistics& stream : streams) {
+      if (!stream.stream_name.empty())
+        snapshot.add_metric(name, stream.*field, description).labels = {{"stream", stream.stream_name}};
+    }
+  };
+  add_series("seeder_stream_registered", &ReplicaStatistics::is_registered,
+             "1 if a publisher of the named stream accepts its heartbeats");
+  add_series("seeder_stream_accepting", &ReplicaStatistics::is_accepting,
+             "1 if it accepts viewers of the named stream");
+  add_series("seeder_stream_stored_segments", &ReplicaStatistics::stored_segment_count,
+             "Verified segments in the window of the named stream");
+}
+
 std::string describe_problem(const PublisherStatistics& statistics) {
   if (statistics.live_seeder_count < kMinHolderCount) {
     return fmt::format("{} seeders are live; expected at least {}", statistics.live_seeder_count, kMinHolderCount);
@@ -105,6 +121,7 @@ MonitorSnapshot make_seeder_snapshot(const SeederStatistics& statistics, const S
   snapshot.add_metric("seeder_viewer_connections", server.viewer_count, "Viewers that fetch from it");
   snapshot.add_metric("seeder_key_fingerprint", statistics.key_fingerprint, "Equal for all seeders of one stream");
   add_admission_metrics(statistics, snapshot);
+  add_stream_metrics(statistics.streams, snapshot);
   snapshot.add_metric("seeder_reported_played_segments_total", server.reported_played_count,
                       "Played segments that viewers reported to this seeder");
   snapshot.add_metric("seeder_reported_skipped_segments_total", server.reported_skipped_count,

@@ -26,7 +26,7 @@ Advertisement advertise_option(std::string_view option_name, const Endpoint& end
 }  // namespace
 
 Advertisement choose_advertisement(const AdvertisementInputs& inputs) {
-  const auto& [local, configured, publishers, interface_addresses] = inputs;
+  const auto& [local, configured, publishers, interface_addresses, option] = inputs;
   const bool is_address_configured = configured.port != 0 && !is_wildcard_address(configured);
   Advertisement result{{.port = configured.port != 0 ? configured.port : local.port}};
   if (is_address_configured) {
@@ -38,13 +38,13 @@ Advertisement choose_advertisement(const AdvertisementInputs& inputs) {
     if (const auto external = select_external_address(interface_addresses, !local.is_ipv4())) {
       result.endpoint.address = external->address;
       result.explanation = {LogEvent::Level::kInfo,
-                            fmt::format("advertising {}, because --publisher is on loopback; set --advertise if "
+                            fmt::format("advertising {}, because {} is on loopback; set --advertise if "
                                         "viewers reach this machine at another address, as behind a NAT",
-                                        format_endpoint(result.endpoint))};
+                                        format_endpoint(result.endpoint), option)};
     } else {
-      result.explanation =
-          explain_loopback(LogEvent::Level::kWarning,
-                           "--publisher is on loopback and --listen covers no other address; set --advertise");
+      result.explanation = explain_loopback(
+          LogEvent::Level::kWarning,
+          fmt::format("{} is on loopback and --listen covers no other address; set --advertise", option));
     }
   }
   if (!is_wildcard_address(local) && !is_loopback_address(local) && !interface_addresses.empty() &&
@@ -72,7 +72,14 @@ SeederAddressUpdater::SeederAddressUpdater(NodeHost& host, Seeder& seeder, const
                            {.addresses = names.advertised,
                             .is_isolated = [] { return false; },
                             .handle_endpoints = [this](const auto& list) { set_configured_endpoint(list); },
-                            .is_periodic = true}) {
+                            .is_periodic = true}),
+      peer_resolver_(host.get_loop(), {.addresses = names.peers,
+                                       .is_isolated = [&seeder] { return !seeder.get_statistics().is_accepting; },
+                                       .handle_endpoints = [&seeder](const auto& list) { seeder.set_peers(list); },
+                                       .is_periodic = true}) {
+  // Publishers reach a bootstrap peer at the same kind of address as seeders do.
+  if (config.publishers.empty())
+    std::tie(inputs_.publishers, inputs_.publisher_option) = std::pair(config.peers, "--peers");
   // The list waits for the kernel's RTNL lock, at times for many seconds, so only a seeder that needs it waits.
   if (is_wildcard_address(inputs_.local_endpoint) && std::ranges::any_of(inputs_.publishers, is_loopback_address)) {
     inputs_.interface_addresses = list_interface_addresses();

@@ -12,6 +12,7 @@ namespace braidcast {
 struct SeederAddressNames {
   std::vector<std::string> publishers;
   std::vector<std::string> advertised;  // At most one.
+  std::vector<std::string> peers;
 };
 
 struct AdvertisementInputs {
@@ -19,6 +20,7 @@ struct AdvertisementInputs {
   Endpoint configured_endpoint;  // --advertise, or port 0.
   std::vector<Endpoint> publishers;
   std::vector<InterfaceAddress> interface_addresses;
+  std::string_view publisher_option = "--publisher";  // The option that lists `publishers`.
 };
 
 struct Advertisement {
@@ -47,6 +49,7 @@ class SeederAddressUpdater {
   Timer timer_;
   HostResolver publisher_resolver_;
   HostResolver advertised_resolver_;
+  HostResolver peer_resolver_;
 };
 
 }  // namespace braidcast

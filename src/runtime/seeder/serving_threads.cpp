@@ -12,22 +12,29 @@ namespace {
 
 constexpr Duration kBudgetInterval = 100ms;
 
-using CorruptionReportHandler = std::function<void(const ForwardedReport&)>;
+// Runs a call of the seeder on the main thread.
+using SeederCall = std::function<void(TimePoint now, Seeder& seeder)>;
+using SeederCallPoster = std::function<void(SeederCall)>;
 
 struct ServerNodeConfig {
   ServerConfig server;
-  CorruptionReportHandler handle_corruption_report;
+  SeederCallPoster post_call;
 };
 
 class ServerNode : public Node {
  public:
   ServerNode(const ServerNodeConfig& config, NodeOutput& output)
-      : server(config.server, output), handle_corruption_report_(config.handle_corruption_report) {}
+      : server(config.server, output), post_call_(config.post_call) {}
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override {
-    if (datagram.payload.empty() || static_cast<MessageType>(datagram.payload[0]) != MessageType::kCorruptionReport)
+    if (has_message_type(datagram.payload, ControlType::kEpochReport)) return forward_epoch_report(now, datagram);
+    if (!has_message_type(datagram.payload, MessageType::kCorruptionReport))
       return server.receive_datagram(now, datagram);
-    if (const auto report = server.accept_corruption_report(now, datagram)) handle_corruption_report_(*report);
+    if (const auto report = server.accept_corruption_report(now, datagram)) {
+      post_call_([stream = peek_stream(datagram.payload).value(), report = *report](TimePoint time, Seeder& seeder) {
+        seeder.forward_corruption_report(time, stream, report);
+      });
+    }
   }
   void process_timeouts(TimePoint now) override { server.process_timeouts(now); }
   [[nodiscard]] TimePoint get_next_timeout() const override { return server.get_next_timeout(); }
@@ -37,7 +44,20 @@ class ServerNode : public Node {
   Server server;
 
  private:
-  CorruptionReportHandler handle_corruption_report_;
+  // That of a browser arrives on the thread of its session.
+  void forward_epoch_report(TimePoint now, const Datagram& datagram) {
+    if (now - epoch_report_time_ < kMinEpochReportInterval) return;
+    const auto report = decode_control_message<EpochReport>(datagram.payload);
+    if (!report || !server.verify_epoch_report(now, datagram, *report)) return;
+    epoch_report_time_ = now;
+    post_call_([source = datagram.source, payload = Bytes(datagram.payload.begin(), datagram.payload.end())](
+                   TimePoint time, Seeder& seeder) {
+      seeder.receive_datagram(time, {source, payload});
+    });
+  }
+
+  SeederCallPoster post_call_;
+  TimePoint epoch_report_time_ = kDistantPast;
 };
 
 }  // namespace
@@ -148,10 +168,9 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
 
   socket.local_endpoint = host.get_socket()->get_local_endpoint();
   socket.reuses_port = true;
-  const auto post_corruption_report = [&host, &seeder](const ForwardedReport& report) {
-    host.get_loop().post_task([&host, &seeder, report] {
-      host.call_node([&](TimePoint now) { seeder.forward_corruption_report(now, report); });
-    });
+  const auto post_call = [&host, &seeder](SeederCall call) {
+    host.get_loop().post_task(
+        [&host, &seeder, call = std::move(call)] { host.call_node([&](TimePoint now) { call(now, seeder); }); });
   };
   for (int index = 1; index < thread_count; ++index) {
     const ServerConfig server{.key = config.key,
@@ -159,8 +178,7 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
                               .upload_cap = config.upload_cap,
                               .unix_time_offset = config.unix_time_offset,
                               .process_id = seeder.get_server().get_process_id()};
-    workers_.push_back(
-        std::make_unique<Worker>(socket, ServerNodeConfig{server, post_corruption_report}, pool_, index));
+    workers_.push_back(std::make_unique<Worker>(socket, ServerNodeConfig{server, post_call}, pool_, index));
     seeder.add_content_sink(*workers_.back());
   }
   attach_steering_program(*host.get_socket(), thread_count);

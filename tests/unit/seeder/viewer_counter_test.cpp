@@ -14,8 +14,8 @@ bool is_first_viewer_denied(Duration overlap) {
   ViewerCounter counter({}, output);
   for (Duration elapsed{}; elapsed < 20s; elapsed += 100ms) {
     const StreamTime time{elapsed};
-    counter.count_viewers(TimePoint{elapsed}, {1, time});
-    ViewerReport report{.epoch = 1,
+    counter.count_viewers(TimePoint{elapsed});
+    ViewerReport report{.send_time = StreamTime{elapsed},
                         .entries = {{7, 1, 2, {}, time},
                                     {7, 2, 2, StreamTime{1s}, std::min(time, kRestartTime + overlap), StreamTime{1s}}}};
     if (time > kRestartTime) report.entries.push_back({7, 3, 2, kRestartTime, time, kRestartTime});
@@ -35,8 +35,8 @@ bool is_resumed_viewer_denied(StreamTime end_time) {
   ViewerCounter counter({}, output);
   for (Duration elapsed{}; elapsed < 20s; elapsed += 100ms) {
     const StreamTime time{elapsed};
-    counter.count_viewers(TimePoint{elapsed}, {1, time});
-    ViewerReport report{.epoch = 1, .entries = {{7, 1, 1, {}, std::min(time, StreamTime{5s})}}};
+    counter.count_viewers(TimePoint{elapsed});
+    ViewerReport report{.send_time = StreamTime{elapsed}, .entries = {{7, 1, 1, {}, std::min(time, StreamTime{5s})}}};
     if (elapsed > 6s) report.entries.push_back({7, 2, 1, StreamTime{6s}, std::min(time, end_time), StreamTime{6s}});
     if (elapsed > 11s) report.entries.push_back({7, 1, 1, {}, time, StreamTime{11s}});
     counter.receive_report(TimePoint{elapsed}, {}, report);
@@ -55,8 +55,8 @@ TEST(ViewerCounterTest, RepeatedSuspensionsDoNotCountAgainstAViewerThatHasLeft) 
     ControlOutput output;
     ViewerCounter counter({}, output);
     for (Duration elapsed{}; elapsed < 40s; elapsed += 100ms) {
-      counter.count_viewers(TimePoint{elapsed}, {1, StreamTime{elapsed}});
-      ViewerReport report{.epoch = 1};
+      counter.count_viewers(TimePoint{elapsed});
+      ViewerReport report{.send_time = StreamTime{elapsed}};
       for (const Duration start : {0s, 9s, 18s, 31s}) {
         if (elapsed >= start)
           report.entries.push_back(
@@ -75,14 +75,14 @@ TEST(ViewerCounterTest, CountsViewersWithPeriodicRequestGaps) {
     ControlOutput output;
     ViewerCounter counter({}, output);
     for (Duration elapsed = phase_offset; elapsed < 14s; elapsed += 100ms) {
-      counter.count_viewers(TimePoint{elapsed}, {1, StreamTime{elapsed}});
+      counter.count_viewers(TimePoint{elapsed});
       for (const std::uint32_t viewer_id : {0, 1}) {
         const Duration start = viewer_id * phase_offset;
         const StreamTime activity_start_time{elapsed - (elapsed - start) % 4s};
         const StreamTime request_time = std::min(StreamTime{elapsed}, activity_start_time + 1300ms);
-        counter.receive_report(
-            TimePoint{elapsed}, {},
-            {.epoch = 1, .entries = {{7, viewer_id, 1, StreamTime{start}, request_time, activity_start_time}}});
+        counter.receive_report(TimePoint{elapsed}, {},
+                               {.send_time = StreamTime{elapsed},
+                                .entries = {{7, viewer_id, 1, StreamTime{start}, request_time, activity_start_time}}});
       }
     }
     ASSERT_TRUE(counter.get_excess_viewers());

@@ -8,9 +8,7 @@ namespace {
 TestClient connect_limited_viewer(ServerHarness& harness) {
   std::vector<MemberRecord> members(24);
   for (std::uint16_t port = 0; MemberRecord & member : members) member.endpoint.port = ++port;
-  harness.content.members = std::make_shared<std::vector<MemberRecord>>(members);
-  harness.content.clock_epoch = 1;
-  harness.publish_content();
+  harness.server.set_host_state(harness.now, {.neighbors = std::make_shared<std::vector<MemberRecord>>(members)});
   return harness.connect_client(1, {.token_id = 7, .is_issued = true, .viewer_limit = 1});
 }
 

@@ -1,0 +1,122 @@
+#include "protocol/catalog_messages.h"
+
+#include "protocol/message_fields.h"
+
+namespace braidcast {
+namespace {
+
+void write_signed_fields(WireWriter& writer, const Announcement& announcement) {
+  writer.write_stream_certificate(announcement.certificate);
+  writer.write_endpoint(announcement.endpoint);
+  writer.write_record_extensions(announcement.extensions);
+}
+
+ByteView encode_statement(const Announcement& announcement, MessageBuffer& buffer) {
+  WireWriter writer(buffer);
+  writer.write_bytes(view_bytes("braidcast announcement:"));
+  write_signed_fields(writer, announcement);
+  return writer.get_written();
+}
+
+void write_announcement(WireWriter& writer, const Announcement& announcement) {
+  write_signed_fields(writer, announcement);
+  writer.write_bytes(announcement.signature);
+}
+
+Announcement read_announcement(WireReader& reader) {
+  Announcement announcement{reader.read_stream_certificate(), reader.read_endpoint()};
+  reader.require_condition(!announcement.certificate.name.empty());
+  reader.read_record_extensions(announcement.extensions);
+  announcement.signature = reader.read_array<sizeof(Signature)>();
+  return announcement;
+}
+
+template <typename Message>
+std::optional<Message> finish_decoding(WireReader& reader, Message message) {
+  reader.skip_extensions();
+  reader.skip_mac();
+  return reader.is_complete() ? std::optional{std::move(message)} : std::nullopt;
+}
+
+}  // namespace
+
+void sign_record(Announcement& announcement, const Signer& stream_signer) {
+  MessageBuffer buffer;
+  announcement.signature = stream_signer.sign_message(encode_statement(announcement, buffer));
+}
+
+bool verify_announcement(const Announcement& announcement, const PublicKey& pool_public_key, SignatureCache* cache) {
+  MessageBuffer buffer;
+  return verify_record(announcement.certificate, Verifier(pool_public_key, cache)) &&
+         Verifier(announcement.certificate.public_key, cache)
+             .verify_signature(encode_statement(announcement, buffer), announcement.signature);
+}
+
+ByteView encode_message(const LeaseRequest& request, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kLeaseRequest, key.stream, buffer);
+  writer.write_u64(request.nonce);
+  writer.write_u64(request.cookie);
+  write_announcement(writer, request.announcement);
+  return finish_message(writer, key);
+}
+
+template <>
+std::optional<LeaseRequest> decode_control_message(ByteView payload) {
+  WireReader reader(payload);
+  read_header(reader, ControlType::kLeaseRequest);
+  return finish_decoding(reader, LeaseRequest{reader.read_u64(), reader.read_u64(), read_announcement(reader)});
+}
+
+ByteView encode_message(const LeaseReply& reply, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kLeaseReply, key.stream, buffer);
+  writer.write_u64(reply.nonce);
+  writer.write_u64(reply.cookie);
+  writer.write_endpoint(reply.source);
+  writer.write_u8(static_cast<std::uint8_t>(reply.result));
+  writer.write_stream_name(reply.conflicting_name);
+  return finish_message(writer, key);
+}
+
+template <>
+std::optional<LeaseReply> decode_control_message(ByteView payload) {
+  WireReader reader(payload);
+  read_header(reader, ControlType::kLeaseReply);
+  return finish_decoding(reader, LeaseReply{reader.read_u64(), reader.read_u64(), reader.read_endpoint(),
+                                            reader.read_bounded(LeaseResult::kCatalogFull), reader.read_stream_name()});
+}
+
+ByteView encode_message(const CatalogMessage& message, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kCatalog, key.stream, buffer);
+  writer.write_u8(static_cast<std::uint8_t>(message.kind));
+  writer.write_u64(message.cookie);
+  writer.write_u64(message.echoed_cookie);
+  writer.write_u32(message.sender_tag);
+  writer.write_u32(message.recipient_tag);
+  if (message.kind == CatalogMessage::Kind::kLease) {
+    write_announcement(writer, message.lease.announcement);
+    writer.write_varint(message.lease.age.count());
+    writer.write_varint(message.lease.admission_number);
+  } else {
+    write_count(writer, "digest count", message.digests.size(), kMaxStreamCount);
+    for (const std::uint32_t digest : message.digests) writer.write_u32(digest);
+  }
+  return finish_message(writer, key);
+}
+
+template <>
+std::optional<CatalogMessage> decode_control_message(ByteView payload) {
+  WireReader reader(payload);
+  read_header(reader, ControlType::kCatalog);
+  CatalogMessage message{reader.read_bounded(CatalogMessage::Kind::kLease), reader.read_u64(), reader.read_u64(),
+                         reader.read_u32(), reader.read_u32()};
+  if (message.kind == CatalogMessage::Kind::kLease) {
+    message.lease = {read_announcement(reader), Duration{reader.read_varint(kLeaseDuration.count())},
+                     reader.read_varint()};
+  } else {
+    message.digests.resize(reader.read_bounded(kMaxStreamCount));
+    for (std::uint32_t& digest : message.digests) digest = reader.read_u32();
+  }
+  return finish_decoding(reader, std::move(message));
+}
+
+}  // namespace braidcast

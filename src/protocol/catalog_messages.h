@@ -1,0 +1,94 @@
+// The messages by which a pool learns of its named streams. A publisher asks some seeders for a lease, and the seeders
+// compare their catalogs of leases. No lease depends on a wall clock. docs/protocol.md has the byte layouts.
+#pragma once
+
+#include "protocol/control_messages.h"
+
+namespace braidcast {
+
+// A stream stays in the catalog for this long after its last publisher was heard, so a restart continues it.
+inline constexpr Duration kLeaseDuration = 10min;
+
+// The statement of a stream's key that one of its publishers listens at `endpoint`.
+struct Announcement {
+  using Extensions = RecordExtensions<32>;
+
+  StreamCertificate certificate;
+  Endpoint endpoint;
+  Extensions extensions;
+  Signature signature{};
+
+  bool operator==(const Announcement&) const = default;
+};
+
+void sign_record(Announcement& announcement, const Signer& stream_signer);
+// Also verifies the certificate.
+[[nodiscard]] bool verify_announcement(const Announcement& announcement, const PublicKey& pool_public_key,
+                                       SignatureCache* cache = nullptr);
+
+// From a publisher to a seeder. Authenticated with the stream's control key.
+struct LeaseRequest {
+  std::uint64_t nonce = 0;
+  std::uint64_t cookie = 0;  // From the seeder's latest reply, so that a replay renews no lease.
+  Announcement announcement;
+
+  bool operator==(const LeaseRequest&) const = default;
+};
+
+enum class LeaseResult : std::uint8_t {
+  kGranted,
+  kStaleCookie,
+  kWrongKey,  // The publisher cannot verify the reply's MAC, so only `nonce` authenticates it.
+  kExpiredKey,
+  kRevokedKey,
+  kReplacedKey,  // The pool carries the stream with a later key.
+  kNumberConflict,
+  kCatalogFull,
+};
+
+// Authenticated with the stream's control key. It is smaller than the request.
+struct LeaseReply {
+  std::uint64_t nonce = 0;
+  std::uint64_t cookie = 0;
+  Endpoint source;  // Of the request.
+  LeaseResult result = LeaseResult::kGranted;
+  std::string conflicting_name;  // With kNumberConflict.
+
+  bool operator==(const LeaseReply&) const = default;
+};
+
+struct Lease {
+  Announcement announcement;
+  Duration age{};  // Since the publisher was last heard. At most kLeaseDuration.
+  // Ascends in the order in which the pool has admitted its streams. In a conflict, the earlier stream stays.
+  std::uint64_t admission_number = 0;
+
+  bool operator==(const Lease&) const = default;
+};
+
+// Between seeders. Authenticated with the pool's control key. A comparison has up to three summaries, in turn.
+struct CatalogMessage {
+  enum class Kind : std::uint8_t { kFirstSummary, kSecondSummary, kFinalSummary, kLease };
+
+  Kind kind = Kind::kFirstSummary;
+  std::uint64_t cookie = 0;
+  std::uint64_t echoed_cookie = 0;
+  PoolTag sender_tag = 0;
+  PoolTag recipient_tag = 0;           // 0 for a configured peer.
+  std::vector<std::uint32_t> digests;  // In a summary: one for each stream.
+  Lease lease;                         // With kLease.
+
+  bool operator==(const CatalogMessage&) const = default;
+};
+
+ByteView encode_message(const LeaseRequest& request, const MessageKey& key, MessageBuffer& buffer);
+ByteView encode_message(const LeaseReply& reply, const MessageKey& key, MessageBuffer& buffer);
+ByteView encode_message(const CatalogMessage& message, const MessageKey& key, MessageBuffer& buffer);
+template <>
+std::optional<LeaseRequest> decode_control_message(ByteView payload);
+template <>
+std::optional<LeaseReply> decode_control_message(ByteView payload);
+template <>
+std::optional<CatalogMessage> decode_control_message(ByteView payload);
+
+}  // namespace braidcast

@@ -1,0 +1,124 @@
+#include "publisher/stream_announcer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+constexpr Duration kRenewalInterval = 1s;
+// Another seeder may still grant the lease, or answer.
+constexpr Duration kFailureDelay = 2s;
+constexpr Duration kWarningInterval = 30s;
+
+std::string describe_refusal(const LeaseReply& reply) {
+  switch (reply.result) {
+    case LeaseResult::kExpiredKey:
+      return "the stream key has expired";
+    case LeaseResult::kRevokedKey:
+      return "the stream key was revoked";
+    case LeaseResult::kReplacedKey:
+      return "the pool carries it with a stream key that was issued later";
+    case LeaseResult::kNumberConflict:
+      return fmt::format("its name has the same hash as that of the running stream {}; choose another name",
+                         reply.conflicting_name);
+    case LeaseResult::kCatalogFull:
+      return fmt::format("the pool already carries {} named streams, which is its limit", kMaxStreamCount);
+    default:
+      return "wrong key; the stream key must come from the publisher key of that pool";
+  }
+}
+
+}  // namespace
+
+StreamAnnouncer::StreamAnnouncer(const StreamKey& key, const Secret& entropy, const Endpoint& advertised_endpoint,
+                                 Server& server, NodeOutput& output)
+    : certificate_(key.certificate.value()),
+      signer_(derive_signer(key)),
+      control_key_(derive_control_key(derive_seeder_key(key))),
+      nonce_key_(derive_mac_key(entropy, "lease nonce")),
+      advertised_endpoint_(advertised_endpoint),
+      server_(server),
+      output_(output) {}
+
+void StreamAnnouncer::set_seeders(std::span<const Endpoint> seeders) {
+  std::erase_if(seeders_, [&](const auto& entry) { return std::ranges::count(seeders, entry.first) == 0; });
+  for (const Endpoint& seeder : seeders) {
+    const Announcement announcement{.certificate = certificate_,
+                                    .extensions = Announcement::Extensions::make_default()};
+    seeders_.try_emplace(
+        seeder, BootstrapSeeder{{.nonce = compute_cookie(nonce_key_, 0, seeder, 0), .announcement = announcement}});
+  }
+}
+
+void StreamAnnouncer::receive_reply(TimePoint now, const Datagram& datagram) {
+  const auto reply = decode_control_message<LeaseReply>(datagram.payload);
+  const auto entry = seeders_.find(datagram.source);
+  if (!reply || entry == seeders_.end() || reply->nonce != entry->second.request.nonce) return;
+  if (reply->result != LeaseResult::kWrongKey && !verify_mac(datagram.payload, control_key_)) return;
+  BootstrapSeeder& seeder = entry->second;
+  silence_start_time_ = kNever;
+  seeder.result = reply->result;
+  if (reply->result != LeaseResult::kWrongKey) seeder.request.cookie = reply->cookie;
+  Announcement& announcement = seeder.request.announcement;
+  if (reply->result == LeaseResult::kStaleCookie) {
+    if (!std::exchange(seeder.may_repeat_request, false)) return;
+    announcement.endpoint = advertised_endpoint_.port != 0 ? advertised_endpoint_ : reply->source;
+    sign_record(announcement, signer_);
+    send_request(now, datagram.source, seeder.request);
+  } else if (reply->result == LeaseResult::kGranted) {
+    refusal_start_time_ = kNever;
+    if (std::exchange(has_lease_, true)) return;
+    output_.emit_event(LogEvent{LogEvent::Level::kInfo,
+                                fmt::format("announced stream {} at {} through the seeder at {}", certificate_.name,
+                                            format_endpoint(announcement.endpoint), format_endpoint(datagram.source))});
+  } else {
+    record_refusal(now, datagram.source, *reply);
+  }
+}
+
+void StreamAnnouncer::renew_leases(TimePoint now, bool has_live_seeders) {
+  if (now - request_time_ < (has_lease_ ? kRenewalInterval : kFastHeartbeatInterval)) return;
+  request_time_ = now;
+  if (!has_live_seeders && now - refusal_start_time_ >= kFailureDelay) {
+    request_time_ = kNever;
+    return output_.emit_event(FinishedEvent{refusal_message_});
+  }
+  if (!has_live_seeders && now - silence_start_time_ >= kFailureDelay) {
+    std::vector<std::string> addresses;
+    addresses.reserve(seeders_.size());
+    for (const auto& [endpoint, seeder] : seeders_) addresses.push_back(format_endpoint(endpoint));
+    emit_warning(now, fmt::format("no seeder of {} answers; retrying", fmt::join(addresses, ", ")));
+  }
+  silence_start_time_ = std::min(silence_start_time_, now);
+  for (auto& [endpoint, seeder] : seeders_) {
+    seeder.may_repeat_request = true;
+    send_request(now, endpoint, seeder.request);
+  }
+}
+
+void StreamAnnouncer::send_request(TimePoint now, const Endpoint& seeder, const LeaseRequest& request) {
+  MessageBuffer buffer;
+  server_.send_message(now, seeder, encode_message(request, control_key_, buffer));
+}
+
+void StreamAnnouncer::record_refusal(TimePoint now, const Endpoint& seeder, const LeaseReply& reply) {
+  std::string message = fmt::format("the seeder at {} refused stream {}: {}", format_endpoint(seeder),
+                                    certificate_.name, describe_refusal(reply));
+  // One address may belong to another pool by now.
+  const auto has_wrong_key = [](const auto& entry) { return entry.second.result == LeaseResult::kWrongKey; };
+  if (reply.result != LeaseResult::kWrongKey || std::ranges::all_of(seeders_, has_wrong_key)) {
+    refusal_start_time_ = std::min(refusal_start_time_, now);
+    refusal_message_ = message;
+  }
+  emit_warning(now, std::move(message));
+}
+
+void StreamAnnouncer::emit_warning(TimePoint now, std::string message) {
+  if (now - warning_time_ < kWarningInterval) return;
+  warning_time_ = now;
+  output_.emit_event(LogEvent{LogEvent::Level::kWarning, std::move(message)});
+}
+
+}  // namespace braidcast

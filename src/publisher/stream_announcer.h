@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/catalog_messages.h"
+#include "serve/server.h"
+
+namespace braidcast {
+
+// Keeps a named stream in the pool's catalog, by asking the bootstrap seeders for a lease every second.
+class StreamAnnouncer {
+ public:
+  // `key` is that of a named stream. With an `advertised_endpoint` of port 0, it announces the source address that each
+  // seeder sees. `server` sends the messages. It and `output` must outlive the announcer.
+  StreamAnnouncer(const StreamKey& key, const Secret& entropy, const Endpoint& advertised_endpoint, Server& server,
+                  NodeOutput& output);
+
+  void set_seeders(std::span<const Endpoint> seeders);
+  void receive_reply(TimePoint now, const Datagram& datagram);
+  // Call it periodically. It emits a FinishedEvent if the pool keeps refusing the stream and no seeder is registered.
+  void renew_leases(TimePoint now, bool has_live_seeders);
+
+ private:
+  struct BootstrapSeeder {
+    LeaseRequest request;
+    bool may_repeat_request = false;  // Once per interval, with a fresh cookie.
+    LeaseResult result = LeaseResult::kStaleCookie;
+  };
+
+  void send_request(TimePoint now, const Endpoint& seeder, const LeaseRequest& request);
+  void record_refusal(TimePoint now, const Endpoint& seeder, const LeaseReply& reply);
+  void emit_warning(TimePoint now, std::string message);
+
+  StreamCertificate certificate_;
+  Signer signer_;
+  MessageKey control_key_;
+  MacKey nonce_key_;
+  Endpoint advertised_endpoint_;
+  Server& server_;
+  NodeOutput& output_;
+  std::map<Endpoint, BootstrapSeeder> seeders_;
+  TimePoint request_time_ = kDistantPast;
+  TimePoint silence_start_time_ = kNever;
+  TimePoint refusal_start_time_ = kNever;
+  TimePoint warning_time_ = kDistantPast;
+  std::string refusal_message_;
+  bool has_lease_ = false;
+};
+
+}  // namespace braidcast

@@ -1,0 +1,122 @@
+#include "seeder/catalog.h"
+
+#include <algorithm>
+
+#include "common/assert.h"
+#include "common/random.h"
+#include "protocol/wire.h"
+
+namespace braidcast {
+namespace {
+
+constexpr Duration kDormancyTimeout = kRetentionDuration + 5s;
+// Each costs every seeder its heartbeats. A publisher and its standby may have several addresses each.
+constexpr std::size_t kMaxPublisherCount = 8;
+
+TimePoint get_entry_renewal_time(const std::pair<const Endpoint, CatalogStream::Publisher>& entry) {
+  return entry.second.renewal_time;
+}
+
+// Of two streams that conflict, the lower stays.
+auto compute_rank(bool is_dormant, std::uint64_t admission_number, const std::string& name) {
+  return std::tuple(is_dormant, is_dormant ? ~admission_number : admission_number, std::string_view(name));
+}
+
+}  // namespace
+
+TimePoint CatalogStream::get_renewal_time() const {
+  BRAIDCAST_ASSERT(!publishers.empty());
+  return std::ranges::max_element(publishers, {}, get_entry_renewal_time)->second.renewal_time;
+}
+
+bool CatalogStream::is_dormant(TimePoint now) const { return now - get_renewal_time() >= kDormancyTimeout; }
+
+// A seeder that cannot hear a publisher gets another digest from its peers', and so learns of the renewals.
+std::uint32_t CatalogStream::compute_digest(TimePoint now) const {
+  std::uint64_t digest = admission_number;
+  for (const auto& [endpoint, publisher] : publishers) {
+    const bool is_silent = now - publisher.renewal_time >= kDormancyTimeout;
+    digest = Random(digest ^ WireReader(publisher.announcement.signature).read_u64()).draw_bits() + (is_silent ? 1 : 0);
+  }
+  return static_cast<std::uint32_t>(digest);
+}
+
+std::vector<Lease> CatalogStream::list_leases(TimePoint now) const {
+  std::vector<Lease> leases;
+  for (const auto& [endpoint, publisher] : publishers) {
+    // A lease does not age in transit, so one that is about to expire could circulate for good.
+    if (const Duration age = now - publisher.renewal_time; age < kLeaseDuration - kDormancyTimeout)
+      leases.push_back({publisher.announcement, age, admission_number});
+  }
+  return leases;
+}
+
+LeaseResult Catalog::add_lease(TimePoint now, const Lease& lease) {
+  if (const LeaseResult result = resolve_conflict(now, lease); result != LeaseResult::kGranted) return result;
+  const Announcement& announcement = lease.announcement;
+  CatalogStream& stream = streams_
+                              .try_emplace(announcement.certificate.get_stream(),
+                                           CatalogStream{announcement.certificate, lease.admission_number})
+                              .first->second;
+  stream.admission_number = std::min(stream.admission_number, lease.admission_number);
+  const CatalogStream::Publisher publisher{announcement, now - lease.age};
+  const auto [entry, is_new] = stream.publishers.try_emplace(announcement.endpoint, publisher);
+  if (publisher.renewal_time > entry->second.renewal_time) entry->second = publisher;
+  if (stream.publishers.size() > kMaxPublisherCount)
+    stream.publishers.erase(std::ranges::min_element(stream.publishers, {}, get_entry_renewal_time));
+  if (is_new && stream.publishers.contains(announcement.endpoint)) ++change_count_;
+  BRAIDCAST_ASSERT(streams_.size() <= kMaxStreamCount);
+  return LeaseResult::kGranted;
+}
+
+LeaseResult Catalog::resolve_conflict(TimePoint now, const Lease& lease) {
+  const StreamCertificate& certificate = lease.announcement.certificate;
+  const auto get_rank = [now](const auto& entry) {
+    return compute_rank(entry.second.is_dormant(now), entry.second.admission_number, entry.second.certificate.name);
+  };
+  auto other = streams_.find(certificate.get_stream());
+  const bool has_number = other != streams_.end();
+  if (has_number && other->second.certificate.name == certificate.name) {
+    const StreamCertificate& current = other->second.certificate;
+    if (current == certificate) return LeaseResult::kGranted;
+    if (std::pair(certificate.issue_unix_ms, certificate.id) <= std::pair(current.issue_unix_ms, current.id))
+      return LeaseResult::kReplacedKey;
+  } else {
+    if (!has_number && streams_.size() < kMaxStreamCount) return LeaseResult::kGranted;
+    if (!has_number) other = std::ranges::max_element(streams_, {}, get_rank);
+    if (get_rank(*other) < compute_rank(lease.age >= kDormancyTimeout, lease.admission_number, certificate.name))
+      return has_number ? LeaseResult::kNumberConflict : LeaseResult::kCatalogFull;
+  }
+  streams_.erase(other);
+  return LeaseResult::kGranted;
+}
+
+void Catalog::renew_lease(TimePoint now, StreamNumber stream, const Endpoint& publisher) {
+  const auto stream_entry = streams_.find(stream);
+  if (stream_entry == streams_.end()) return;
+  auto& publishers = stream_entry->second.publishers;
+  if (const auto entry = publishers.find(publisher); entry != publishers.end()) entry->second.renewal_time = now;
+}
+
+void Catalog::expire_leases(TimePoint now) {
+  for (auto& [number, stream] : streams_) {
+    change_count_ += std::erase_if(
+        stream.publishers, [&](const auto& entry) { return now - entry.second.renewal_time >= kLeaseDuration; });
+  }
+  std::erase_if(streams_, [](const auto& entry) { return entry.second.publishers.empty(); });
+}
+
+bool Catalog::has_announcement(const Announcement& announcement) const {
+  const auto stream = streams_.find(announcement.certificate.get_stream());
+  if (stream == streams_.end()) return false;
+  const auto entry = stream->second.publishers.find(announcement.endpoint);
+  return entry != stream->second.publishers.end() && entry->second.announcement == announcement;
+}
+
+std::uint64_t Catalog::get_max_admission_number() const {
+  std::uint64_t number = 0;
+  for (const auto& [stream_number, stream] : streams_) number = std::max(number, stream.admission_number);
+  return number;
+}
+
+}  // namespace braidcast

@@ -1,0 +1,162 @@
+#include "seeder/catalog_exchange.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+using Kind = CatalogMessage::Kind;
+
+constexpr Duration kComparisonInterval = 500ms;
+// The whole pool has the same few configured peers, so a seeder that knows many members rarely asks them.
+constexpr Duration kRarePeerComparisonInterval = 5s;
+constexpr std::size_t kComparedPeerCount = 3;
+// A change goes at once to this many members, and to all contacts.
+constexpr std::size_t kFanOut = 6;
+constexpr std::size_t kMaxContactCount = 16;
+// A cookie is valid in the period of its creation and in the next.
+constexpr Duration kCookiePeriod = 5s;
+
+}  // namespace
+
+CatalogExchange::CatalogExchange(const CatalogConfig& config, Server& server)
+    : config_(config),
+      server_(server),
+      control_key_(derive_control_key(config.key)),
+      cookie_key_(derive_mac_key(config.entropy, "catalog cookie")),
+      random_(derive_random_seed(config.entropy, "catalog gossip")) {}
+
+void CatalogExchange::receive_datagram(TimePoint now, const Datagram& datagram) {
+  if (has_message_type(datagram.payload, ControlType::kLeaseRequest)) {
+    if (const auto request = decode_control_message<LeaseRequest>(datagram.payload))
+      receive_request(now, datagram, *request);
+  } else if (const auto message = authenticate_control_message<CatalogMessage>(datagram.payload, control_key_)) {
+    receive_message(now, datagram.source, *message);
+  }
+}
+
+void CatalogExchange::update_catalog(TimePoint now, std::span<const MemberRecord> members,
+                                     std::span<const Endpoint> peers) {
+  catalog_.expire_leases(now);
+  catalog_.remove_streams(
+      [&](const StreamCertificate& each) { return check_certificate(now, each) != LeaseResult::kGranted; });
+  const bool has_changed =
+      std::exchange(sent_change_count_, catalog_.get_change_count()) != catalog_.get_change_count();
+  if (!has_changed && now - comparison_time_ < kComparisonInterval) return;
+  comparison_time_ = now;
+
+  std::map<Endpoint, PoolTag> recipients;
+  // A pool without named streams sends nothing. Any member that has one begins comparisons itself.
+  const std::size_t member_count = members.empty() || catalog_.get_streams().empty() ? 0 : has_changed ? kFanOut : 1;
+  for (std::size_t count = 0; count < member_count; ++count) {
+    const MemberRecord& member = members[random_.draw_index(members.size())];
+    recipients[member.endpoint] = member.pool_tag;
+  }
+  if (has_changed) {
+    for (const Contact& contact : contacts_) recipients[contact.endpoint] = contact.pool_tag;
+  }
+  const bool is_pool_large = member_count > 0 && members.size() >= kDirectoryBucketCount;
+  if (!peers.empty() && (!is_pool_large || now - peer_comparison_time_ >= kRarePeerComparisonInterval)) {
+    peer_comparison_time_ = now;
+    const std::size_t first_index = random_.draw_index(peers.size());
+    for (std::size_t offset = 0; offset < kComparedPeerCount; ++offset)
+      recipients[peers[(first_index + offset) % peers.size()]] = 0;
+  }
+  const CatalogMessage summary{.digests = list_digests(now)};
+  for (const auto& [endpoint, pool_tag] : recipients) send_message(now, {endpoint, pool_tag}, summary);
+}
+
+std::vector<Endpoint> CatalogExchange::list_contacts() const {
+  std::vector<Endpoint> endpoints;
+  std::ranges::transform(contacts_, std::back_inserter(endpoints), &Contact::endpoint);
+  return endpoints;
+}
+
+void CatalogExchange::receive_request(TimePoint now, const Datagram& datagram, const LeaseRequest& request) {
+  const StreamCertificate& certificate = request.announcement.certificate;
+  const MessageKey key = derive_control_key(derive_stream_seeder_key(config_.key, certificate));
+  LeaseReply reply{request.nonce, create_cookie(now, datagram.source), datagram.source, LeaseResult::kWrongKey};
+  MessageBuffer buffer;
+  const bool is_authentic = verify_mac(datagram.payload, key);
+  if (!is_authentic || !verify_cookie(now, datagram.source, request.cookie)) {
+    if (is_authentic) reply.result = LeaseResult::kStaleCookie;
+    return server_.get_output().send_unauthenticated_reply(now, datagram.source, encode_message(reply, key, buffer));
+  }
+  // A seeder that has just started may not know the earlier streams yet, so its wall clock ranks this one after them.
+  const std::uint64_t admission_number = std::max(read_unix_ms(now), catalog_.get_max_admission_number() + 1);
+  reply.result = add_lease(now, {request.announcement, {}, admission_number});
+  if (reply.result == LeaseResult::kNumberConflict)
+    reply.conflicting_name = catalog_.get_streams().at(key.stream).certificate.name;
+  server_.get_output().send_handshake_reply(now, datagram.source, encode_message(reply, key, buffer));
+}
+
+void CatalogExchange::receive_message(TimePoint now, const Endpoint& source, const CatalogMessage& message) {
+  if (message.recipient_tag != 0 && !is_same_pool(message.recipient_tag, config_.pool_tag)) return;
+  const Contact sender{source, message.sender_tag};
+  if (message.kind == Kind::kFirstSummary) {
+    std::erase_if(contacts_, [&](const Contact& contact) { return contact.endpoint == source; });
+    if (contacts_.size() == kMaxContactCount) contacts_.pop_front();
+    contacts_.push_back(sender);
+  } else if (!verify_cookie(now, source, message.echoed_cookie)) {
+    return;
+  } else if (message.kind == Kind::kLease) {
+    add_lease(now, message.lease);
+    return;
+  } else {
+    for (const auto& [number, stream] : catalog_.get_streams()) {
+      if (std::ranges::count(message.digests, stream.compute_digest(now)) > 0) continue;
+      for (const Lease& lease : stream.list_leases(now))
+        send_message(now, sender, {.kind = Kind::kLease, .echoed_cookie = message.cookie, .lease = lease});
+    }
+  }
+  std::vector<std::uint32_t> digests = list_digests(now);
+  if (message.kind == Kind::kFinalSummary || digests == message.digests) return;
+  send_message(now, sender,
+               {.kind = message.kind == Kind::kFirstSummary ? Kind::kSecondSummary : Kind::kFinalSummary,
+                .echoed_cookie = message.cookie,
+                .digests = std::move(digests)});
+}
+
+LeaseResult CatalogExchange::add_lease(TimePoint now, const Lease& lease) {
+  const LeaseResult result = check_certificate(now, lease.announcement.certificate);
+  if (result != LeaseResult::kGranted) return result;
+  const bool is_verified =
+      catalog_.has_announcement(lease.announcement) ||
+      verify_announcement(lease.announcement, config_.key.publisher_public_key, config_.signature_cache);
+  return is_verified ? catalog_.add_lease(now, lease) : LeaseResult::kWrongKey;
+}
+
+LeaseResult CatalogExchange::check_certificate(TimePoint now, const StreamCertificate& certificate) const {
+  const auto& revoked_ids = server_.get_host_state().denials.revoked_token_ids;
+  if (revoked_ids && revoked_ids->has_token_id(certificate.id)) return LeaseResult::kRevokedKey;
+  const bool has_expired = certificate.expiry_unix_s != 0 && certificate.expiry_unix_s <= read_unix_ms(now) / 1000;
+  return has_expired ? LeaseResult::kExpiredKey : LeaseResult::kGranted;
+}
+
+std::vector<std::uint32_t> CatalogExchange::list_digests(TimePoint now) const {
+  std::vector<std::uint32_t> digests;
+  for (const auto& [number, stream] : catalog_.get_streams()) digests.push_back(stream.compute_digest(now));
+  return digests;
+}
+
+std::uint64_t CatalogExchange::read_unix_ms(TimePoint now) const {
+  return std::max<std::int64_t>((now.time_since_epoch() + server_.get_unix_time_offset()) / 1ms, 0);
+}
+
+std::uint64_t CatalogExchange::create_cookie(TimePoint now, const Endpoint& peer) const {
+  return compute_cookie(cookie_key_, (now - kDistantPast) / kCookiePeriod, peer, 0);
+}
+
+bool CatalogExchange::verify_cookie(TimePoint now, const Endpoint& peer, std::uint64_t cookie) const {
+  return cookie == create_cookie(now, peer) || cookie == create_cookie(now - kCookiePeriod, peer);
+}
+
+void CatalogExchange::send_message(TimePoint now, const Contact& recipient, CatalogMessage message) {
+  message.cookie = create_cookie(now, recipient.endpoint);
+  message.sender_tag = config_.pool_tag;
+  message.recipient_tag = recipient.pool_tag;
+  MessageBuffer buffer;
+  server_.send_message(now, recipient.endpoint, encode_message(message, control_key_, buffer));
+}
+
+}  // namespace braidcast

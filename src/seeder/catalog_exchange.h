@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+
+#include "common/random.h"
+#include "protocol/node.h"
+#include "seeder/catalog.h"
+#include "serve/server.h"
+
+namespace braidcast {
+
+struct CatalogConfig {
+  SeederKey key;  // Of the pool.
+  Secret entropy{};
+  PoolTag pool_tag = 0;
+  SignatureCache* signature_cache = nullptr;
+};
+
+// Keeps a seeder's catalog: it grants the leases of publishers, and compares the catalog with those of random seeders,
+// and after a change with several at once.
+class CatalogExchange {
+ public:
+  // `server` has the wall clock and the revocations, and sends the messages. It must outlive the exchange.
+  CatalogExchange(const CatalogConfig& config, Server& server);
+
+  // Takes a LeaseRequest or a CatalogMessage.
+  void receive_datagram(TimePoint now, const Datagram& datagram);
+  // Call it about every 100 ms. `peers` are the configured ones, and `members` those of a running stream, if any.
+  void update_catalog(TimePoint now, std::span<const MemberRecord> members, std::span<const Endpoint> peers);
+
+  [[nodiscard]] Catalog& get_catalog() { return catalog_; }
+  // The seeders that have lately begun a comparison. Without a stream, a bootstrap peer knows no others.
+  [[nodiscard]] std::vector<Endpoint> list_contacts() const;
+
+ private:
+  struct Contact {
+    Endpoint endpoint;
+    PoolTag pool_tag = 0;
+  };
+
+  void receive_request(TimePoint now, const Datagram& datagram, const LeaseRequest& request);
+  void receive_message(TimePoint now, const Endpoint& source, const CatalogMessage& message);
+  LeaseResult add_lease(TimePoint now, const Lease& lease);
+  // Returns kGranted unless `certificate` has expired or is revoked.
+  [[nodiscard]] LeaseResult check_certificate(TimePoint now, const StreamCertificate& certificate) const;
+  [[nodiscard]] std::vector<std::uint32_t> list_digests(TimePoint now) const;
+  [[nodiscard]] std::uint64_t read_unix_ms(TimePoint now) const;
+  [[nodiscard]] std::uint64_t create_cookie(TimePoint now, const Endpoint& peer) const;
+  [[nodiscard]] bool verify_cookie(TimePoint now, const Endpoint& peer, std::uint64_t cookie) const;
+  void send_message(TimePoint now, const Contact& recipient, CatalogMessage message);
+
+  CatalogConfig config_;
+  Server& server_;
+  MessageKey control_key_;
+  MacKey cookie_key_;
+  Random random_;
+  Catalog catalog_;
+  std::deque<Contact> contacts_;  // The latest is last.
+  std::uint64_t sent_change_count_ = 0;
+  TimePoint comparison_time_ = kDistantPast;
+  TimePoint peer_comparison_time_ = kDistantPast;
+};
+
+}  // namespace braidcast

@@ -1,0 +1,72 @@
+// The part of Seeder that starts and stops replicas.
+#include <fmt/core.h>
+
+#include "seeder/seeder.h"
+
+namespace braidcast {
+
+Replica& Seeder::add_replica(const SeederKey& key, const std::vector<Endpoint>& publishers) {
+  const bool is_default = key.stream == kDefaultStream;
+  // A publisher takes a replica that is started again for another process, whose sequence numbers begin anew.
+  const ReplicaConfig config{
+      .key = key,
+      .entropy = is_default ? config_.entropy
+                            : derive_secret(config_.entropy, fmt::format("replica {}", ++started_replica_count_)),
+      .publishers = publishers,
+      .advertised_endpoint = config_.advertised_endpoint,
+      .upload_cap = config_.upload_cap,
+      .signature_cache = config_.signature_cache,
+      .final_commit_storage = is_default ? config_.final_commit_storage : FinalCommitStorage{},
+      .site = config_.site,
+      .pool_tag = config_.pool_tag};
+  return replicas_.add_replica(std::make_unique<Replica>(config, server_, prober_, capped_output_));
+}
+
+void Seeder::apply_catalog(TimePoint now) {
+  const Catalog& catalog = catalog_exchange_.get_catalog();
+  if (std::exchange(applied_catalog_change_count_, catalog.get_change_count()) == catalog.get_change_count()) return;
+
+  std::vector<StreamNumber> ended_streams;
+  for (const auto& replica : replicas_.get_replicas()) {
+    const SeederKey& key = replica->get_key();
+    const auto entry = catalog.get_streams().find(key.stream);
+    if (!key.certificate || (entry != catalog.get_streams().end() && entry->second.certificate == key.certificate))
+      continue;
+    ended_streams.push_back(key.stream);
+    output_.emit_event(
+        LogEvent{LogEvent::Level::kInfo, fmt::format("stream {}: removed from the catalog", key.get_stream_name())});
+  }
+  for (const StreamNumber stream : ended_streams) {
+    for (ContentSink* sink : sinks_) sink->remove_stream(now, stream);
+    replicas_.remove_replica(stream);
+  }
+
+  for (const auto& [number, stream] : catalog.get_streams()) {
+    std::vector<Endpoint> publishers;
+    publishers.reserve(stream.publishers.size());
+    for (const auto& [endpoint, publisher] : stream.publishers) publishers.push_back(endpoint);
+    if (Replica* replica = replicas_.find_replica(number)) {
+      replica->get_publisher_client().set_publishers(now, publishers);
+      replicas_.update_timeout(*replica);
+    } else if (drain_end_time_ == kNever) {
+      Replica& new_replica = add_replica(derive_stream_seeder_key(config_.key, stream.certificate), publishers);
+      new_replica.restart_catch_up(now);
+      publish_content(now, new_replica);
+    }
+  }
+  update_upload_rates();
+}
+
+void Seeder::update_catalog(TimePoint now) {
+  // A running stream therefore outlasts all of its publisher's bootstrap seeders.
+  for (const auto& replica : replicas_.get_replicas()) {
+    for (const Endpoint& publisher : replica->get_publisher_client().list_responsive_publishers(now))
+      catalog_exchange_.get_catalog().renew_lease(now, replica->get_stream(), publisher);
+  }
+  const bool has_running_stream = find_registered_replica(now) != nullptr;
+  catalog_exchange_.update_catalog(now, has_running_stream ? *neighbors_ : std::span<const MemberRecord>{},
+                                   config_.peers);
+  apply_catalog(now);
+}
+
+}  // namespace braidcast
