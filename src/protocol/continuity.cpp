@@ -112,7 +112,6 @@ Transition classify_within_timeline(const Commit& played, const Commit& candidat
   const PositionError error = subtract_errors(played, candidate);
   const bool is_descendant =
       candidate.descriptor.epoch == played.descriptor.epoch || candidate.previous_run == played.run;
-  if (is_descendant && distance >= error.max_excess) return make_gap(add_error(distance, error), continues_bytes);
   // Each may follow gaps that the other does not. An excess of the played position shortens the distance.
   PositionError played_error = is_descendant ? PositionError{} : played.position_error;
   PositionError candidate_error = is_descendant ? error : candidate.position_error;
@@ -126,7 +125,11 @@ Transition classify_within_timeline(const Commit& played, const Commit& candidat
   if (played_error.unbounded_count > 0) gap.min_duration = -kCutTolerance;
   const Transition by_clocks = classify_by_clocks(played, candidate, ingest_step);
   if (distance < 0s || (gap.min_duration < 0s && !by_clocks.is_playable())) return {Kind::kPossibleRepeat};
-  if (by_clocks.gap.min_duration <= distance && by_clocks.gap.max_duration >= distance) {
+  // A successor that could not date its predecessor leaves the maximum to the viewer's clock.
+  if (!gap.max_duration && ingest_step && played.file_fingerprint == 0 && candidate.file_fingerprint == 0)
+    gap.max_duration =
+        std::max(compute_interval(played, candidate, *ingest_step) + kDatingTolerance, distance + error.max_deficit);
+  if (!is_descendant && by_clocks.gap.min_duration <= distance && by_clocks.gap.max_duration >= distance) {
     gap.min_duration = std::max(gap.min_duration, by_clocks.gap.min_duration);
     gap.max_duration = std::min(gap.max_duration.value_or(Duration::max()), by_clocks.gap.max_duration.value());
   }

@@ -30,7 +30,7 @@ std::optional<FeedLock> update_lock(std::optional<FeedLock> lock, const Commit& 
                        [](const Match& match) { return abs(match.lag) <= kDatingTolerance; });
   if (near_matches.size() == 1 && covers_window(kDatingTolerance)) return make_lock(Evidence::kProven, near_matches[0]);
   // This search may have yet to reach the match of an earlier one.
-  const bool is_lock_near = lock && abs(lock->lag) <= kDatingTolerance;
+  const bool is_lock_near = lock && lock->evidence == Evidence::kTentative && abs(lock->lag) <= kDatingTolerance;
   if (is_lock_near && (near_matches.empty() || near_matches.back().offset <= commit.offset + lock->displacement))
     return lock;
   if (!near_matches.empty()) return make_lock(Evidence::kTentative, near_matches.back());

@@ -20,6 +20,10 @@ class SegmentSearch {
   // The arrival of the first byte that has yet to be compared.
   [[nodiscard]] TimePoint get_scan_time() const { return scan_time_; }
   [[nodiscard]] bool has_match() const { return !occurrences_.empty(); }
+  // Requires has_match.
+  [[nodiscard]] std::pair<InputOffset, TimePoint> get_last_match() const {
+    return {occurrences_.rbegin()->first, occurrences_.rbegin()->second.arrival_time};
+  }
   [[nodiscard]] bool has_match_at(InputOffset offset) const { return occurrences_.contains(offset); }
 
  private:

@@ -61,7 +61,8 @@ void StreamTracker::join_stream(SegmentNumber highest_epoch, bool follows_proces
 
 void StreamTracker::record_input_start(bool has_waited) {
   SegmentNumber segment = 0;
-  if (const Commit* commit = get_newest_commit())
+  if (const Commit* commit = get_newest_commit();
+      commit != nullptr && (commit->flags.is_end_of_stream || commit->history.ended_timeline != 0))
     segment = commit->flags.is_end_of_stream ? commit->descriptor.segment + 1 : commit->descriptor.timeline;
   first_concurrent_segment_ = has_waited ? std::min(first_concurrent_segment_, segment) : segment;
 }
@@ -77,6 +78,7 @@ void StreamTracker::update_locks(TimePoint now) {
     const Record* located_record = nullptr;
   };
   std::map<RunId, RunState> runs;
+  const Record* previous = nullptr;
   SegmentNumber measured_epoch = 0;
   Duration measured_lag{};  // Of the last proven match, which replaces the declared delays within its epoch.
   for (auto& [segment, record] : records_) {
@@ -90,15 +92,20 @@ void StreamTracker::update_locks(TimePoint now) {
     if (!record.is_proven() && is_concurrent(commit)) {
       const std::optional<Location> old_location = std::exchange(record.location, std::nullopt);
       record.lock = run.lock;
-      config_.file ? update_file_lock(record) : update_live_lock(now, record);
-      if (record.is_locked() && record.search.has_match_at(record.get_end_offset() - commit.media_size)) {
-        const bool is_unchanged = old_location && old_location->end_offset == record.get_end_offset();
-        record.location = is_unchanged ? *old_location : make_location(record, run.located_record);
-        if (record.is_proven()) record.lock->lag = record.location->ingest_time - declared_time;
+      // A wrong delay outlasts the run.
+      if (!run.lock && previous != nullptr && previous->lock && !previous->is_locked())
+        record.lock = FeedLock{.run = commit.run, .evidence = Evidence::kAmbiguous, .lag = previous->lock->lag};
+      config_.file ? update_file_lock(record) : update_live_lock(now, record, previous);
+      if (record.is_locked() && old_location && old_location->end_offset == record.get_end_offset()) {
+        record.location = old_location;
+      } else if (record.is_locked()) {
+        record.location = locate_record(record, run.located_record);
       }
+      if (record.is_proven()) record.lock.value().lag = record.location.value().ingest_time - declared_time;
       if (record.location && config_.is_input_finite) ranges_.add_match(commit, record.lock.value());
     }
     run.lock = record.lock;
+    previous = &record;
     if (record.location) run.located_record = &record;
     if (record.is_proven() && commit.media_size > 0) {
       measured_epoch = commit.descriptor.epoch;
@@ -108,18 +115,18 @@ void StreamTracker::update_locks(TimePoint now) {
   }
 }
 
-void StreamTracker::update_live_lock(TimePoint now, Record& record) {
+void StreamTracker::update_live_lock(TimePoint now, Record& record, const Record* previous) {
   const Commit& commit = record.commit;
-  const auto contradicts_lock = [&] {
-    if (!record.is_locked()) return false;
-    const InputOffset offset = record.get_end_offset() - commit.media_size;
-    return buffer_.has_gap_within(record.lock->input_run, record.get_end_offset()) ||
-           !record.search.compare_range(buffer_, config_.digest_key, commit, offset).value_or(true);
-  };
+  const bool has_gap =
+      record.is_locked() && buffer_.has_gap_within(record.lock.value().input_run, record.get_end_offset());
+  const bool has_other_bytes =
+      record.is_locked() && !has_gap &&
+      !record.search.compare_range(buffer_, config_.digest_key, commit, record.get_end_offset() - commit.media_size)
+           .value_or(true);
   SearchResult result;
   // On a loop, an input that has stopped is more likely cut off than an earlier copy that has ended.
   const TimePoint silence_end_time = record.loop_period || find_loop_period() ? kDistantPast : now;
-  const bool is_contradicted = contradicts_lock();
+  const bool is_contradicted = has_gap || has_other_bytes;
   if (is_contradicted || !record.lock || record.lock->evidence != Evidence::kProven)
     result = record.search.search_input(buffer_, config_.digest_key, commit, record.expected_time, silence_end_time);
   result.contradicts_lock = is_contradicted;
@@ -128,6 +135,9 @@ void StreamTracker::update_live_lock(TimePoint now, Record& record) {
   const bool precedes_loop = !record.loop_period && lock && lock->evidence == Evidence::kDelayed;
   const std::optional<Duration> period = record.loop_period || precedes_loop ? record.loop_period : find_loop_period();
   record.lock = period ? restrict_lock_to_loop(lock, record.lock, commit, result, *period) : lock;
+  // Only one of the two feeds has left the loop, so they are whole iterations apart.
+  if (!record.lock && has_other_bytes && previous != nullptr && previous->loop_period)
+    record.lock = FeedLock{.run = commit.run, .evidence = Evidence::kAmbiguous, .lag = *previous->loop_period};
 }
 
 // The offsets of a file's run are those of the file, so one digest decides.
@@ -150,16 +160,18 @@ void StreamTracker::update_file_lock(Record& record) {
   }
 }
 
-StreamTracker::Location StreamTracker::make_location(const Record& record, const Record* previous) const {
+std::optional<StreamTracker::Location> StreamTracker::locate_record(const Record& record,
+                                                                    const Record* previous) const {
   const Commit& commit = record.commit;
   const InputOffset end_offset = record.get_end_offset();
   const InputOffset offset = end_offset - commit.media_size;
+  if (!record.search.has_match_at(offset) || offset < buffer_.get_begin_offset()) return std::nullopt;
   const InputSegment& first = buffer_.get_segment_at(offset);
   const TimePoint ingest_time = first.find_arrival_time(offset);
   Duration position = first.position;  // Of its first byte in the input.
   if (first.offset != offset) {
     if (previous != nullptr && previous->lock->displacement == record.lock->displacement)
-      return {end_offset, previous->location.value().position_offset, ingest_time};
+      return Location{end_offset, previous->location.value().position_offset, ingest_time};
     const std::optional<Duration> step = compute_timestamp_step(commit, first.end_timestamp, first.duration);
     if (first.is_finished() && first.get_end_offset() == end_offset) {
       position = first.get_end_position() - commit.duration;
@@ -167,7 +179,7 @@ StreamTracker::Location StreamTracker::make_location(const Record& record, const
       position += step ? -*step - commit.duration : ingest_time - first.get_ingest_time();
     }
   }
-  return {end_offset, commit.descriptor.position - position, ingest_time};
+  return Location{end_offset, commit.descriptor.position - position, ingest_time};
 }
 
 void StreamTracker::detect_missed_end(TimePoint now) {

@@ -95,10 +95,10 @@ class StreamTracker {
 
  private:
   void detect_missed_end(TimePoint now);
-  void update_live_lock(TimePoint now, Record& record);
+  void update_live_lock(TimePoint now, Record& record, const Record* previous);
   void update_file_lock(Record& record);
   // `previous` is the last located record of the same run, or null.
-  [[nodiscard]] Location make_location(const Record& record, const Record* previous) const;
+  [[nodiscard]] std::optional<Location> locate_record(const Record& record, const Record* previous) const;
 
   const InputConfig& config_;
   const InputBuffer& buffer_;

@@ -89,7 +89,7 @@ class Planner {
     if (max_duration) *max_duration += record_.lock.value().get_max_omission();
     if (!record_.is_proven() || (!context_.config.file && involves_file())) {
       plan.junction = std::max(plan.junction, Junction::kNextByte);
-      if (!is_dated() || involves_file()) max_duration.reset();
+      if ((!is_dated() && abs(record_.lock.value().lag) > kDatingTolerance) || involves_file()) max_duration.reset();
     }
     return plan;
   }
@@ -101,7 +101,7 @@ class Planner {
       // Only a whole segment can match a commit.
       const bool is_known = context_.config.file || is_step_plausible(segment) ||
                             (covers_predecessor(segment) && (step || !uses_timestamps_));
-      if (!segment.is_finished() && (is_looping_ || !is_known)) break;
+      if (!segment.is_finished() && (loop_period_ || !is_known)) break;
       std::optional<Gap> gap = measure_gap(segment, step);
       if (!gap) continue;
       const bool is_same_cut = step && abs(*step) < kCutTolerance && gap->duration == 0s;
@@ -135,10 +135,17 @@ class Planner {
     return std::nullopt;
   }
 
-  // Returns std::nullopt until the input has a timestamp.
+  // Returns std::nullopt until the input can tell.
   [[nodiscard]] std::optional<bool> may_be_copy() const {
     if (record_.is_locked() || anchor_ != nullptr) return true;
-    if (!uses_timestamps_) return false;
+    if (!uses_timestamps_) {
+      // Only a whole segment can match a commit.
+      const auto& segments = buffer_.get_segments();
+      const bool is_undecided = !context_.config.file && commit_.media_size > 0 && !buffer_.has_ended() &&
+                                segments.size() <= 2 && !segments.front().flags.starts_with_keyframe &&
+                                abs(measure_interval(segments.front())) <= kMaxCopyLag;
+      return is_undecided ? std::nullopt : std::optional(false);
+    }
     const InputSegment* first = buffer_.find_timestamped_segment();
     if (first == nullptr)
       return buffer_.get_segments().size() <= 2 && !buffer_.has_ended() ? std::nullopt : std::optional(false);
@@ -150,7 +157,7 @@ class Planner {
 
   // Encoders start at equal timestamps, so only the bytes of a whole segment tell a late copy from a restart.
   [[nodiscard]] bool may_share_timestamps() const {
-    if (context_.config.file || commit_.end_timestamp == 0 || is_looping_) return false;
+    if (context_.config.file || commit_.end_timestamp == 0 || loop_period_) return false;
     const auto last = std::find_if(buffer_.get_segments().rbegin(), buffer_.get_segments().rend(),
                                    [](const InputSegment& each) { return each.end_timestamp != 0; });
     const bool is_behind = last != buffer_.get_segments().rend() &&
@@ -202,23 +209,26 @@ class Planner {
   // Whether a copy of the feed would have shown by its bytes or its timestamps, so that no byte can repeat. Requires
   // that `step` is not plausible.
   [[nodiscard]] bool is_other_encoder(const InputSegment& segment, std::optional<Duration> step) const {
-    return anchor_ == nullptr && !is_looping_ &&
+    return anchor_ == nullptr && !loop_period_ &&
            (covers_predecessor(segment) || (step && commit_.duration >= kDatingTolerance));
   }
 
   // Returns std::nullopt if `segment` may repeat media.
   [[nodiscard]] std::optional<Gap> measure_gap(const InputSegment& segment, std::optional<Duration> step) const {
     const Duration interval = measure_interval(segment);
-    const bool is_ambiguous = record_.lock && !record_.is_locked();
-    const Duration tolerance = is_ambiguous ? kMaxCopyLag : involves_file() ? 0s : kDatingTolerance;
-    std::optional<Gap> gap = measure_unproven_gap(interval, step, tolerance);
+    if (record_.lock && !record_.is_locked()) return measure_ambiguous_gap(segment);
+    // The input is a late copy of an earlier timeline of this stream.
+    if (anchor_ == nullptr && published_ != nullptr && interval < published_->lock.value().lag - kDatingTolerance &&
+        commit_.history.ended_timeline < published_->commit.descriptor.timeline && !context_.config.file)
+      return std::nullopt;
+    std::optional<Gap> gap = measure_unproven_gap(interval, step, involves_file() ? 0s : kDatingTolerance);
     if (!gap && is_step_plausible(segment)) {
       // An earlier copy has none of the stream's bytes after this timestamp, unless its timestamps recur.
-      if (step < -kCutTolerance || is_looping_ || is_ambiguous) return std::nullopt;
+      if (step < -kCutTolerance || loop_period_) return std::nullopt;
       const Duration duration = step < kCutTolerance ? 0s : step.value();
       gap = Gap{duration, 0s, duration + kDatingTolerance};
     }
-    if (!gap && interval > -kCutTolerance && !is_ambiguous && is_other_encoder(segment, step))
+    if (!gap && interval > -kCutTolerance && is_other_encoder(segment, step))
       gap = Gap{interval, 0s, interval + kDatingTolerance};
     if (!gap) return segment.offset >= context_.withdrawn_offset ? std::optional(Gap{}) : std::nullopt;
     if (resembles_restarted_encoder()) gap->duration = interval;
@@ -226,12 +236,17 @@ class Planner {
     return is_confirmed && !involves_file() ? gap : Gap{gap->duration};
   }
 
-  // The end of the input that this or an earlier stream has, or will have once a late copy gets there.
-  [[nodiscard]] InputOffset find_published_offset() const {
-    const Record* record = context_.tracker.find_record([&](const Record& each) {
-      return each.is_locked() && each.commit.descriptor.segment <= commit_.descriptor.segment;
-    });
-    return record != nullptr ? record->get_end_offset() : 0;
+  // The feed loops, and its delay is any that its matches allow. Only the latest iteration cannot repeat media.
+  [[nodiscard]] std::optional<Gap> measure_ambiguous_gap(const InputSegment& segment) const {
+    const Duration interval = measure_interval(segment);
+    if (loop_period_ && record_.search.has_match()) {
+      const auto [offset, arrival_time] = record_.search.get_last_match();
+      const Duration lag = arrival_time - record_.expected_time;
+      // The estimate assumes the shortest delay.
+      if (lag + *loop_period_ > kMaxCopyLag && segment.offset >= offset + commit_.media_size && lag > 0s)
+        return Gap{std::max<Duration>(interval - lag % *loop_period_, 0s), 0s, interval + kMaxCopyLag};
+    }
+    return measure_unproven_gap(interval, std::nullopt, kMaxCopyLag);
   }
 
   const SuccessionContext& context_;
@@ -240,8 +255,12 @@ class Planner {
   const Commit& commit_ = record_.commit;
   const InputBuffer& buffer_ = context_.buffer;
   const Record* anchor_ = context_.tracker.find_anchor(commit_.descriptor.timeline);
-  InputOffset published_offset_ = find_published_offset();
-  bool is_looping_ = context_.tracker.find_loop_period().has_value();
+  // The input up to here is in this or an earlier stream, although a late copy may have yet to get there.
+  const Record* published_ = context_.tracker.find_record([this](const Record& each) {
+    return each.is_locked() && each.commit.descriptor.segment <= commit_.descriptor.segment;
+  });
+  InputOffset published_offset_ = published_ != nullptr ? published_->get_end_offset() : 0;
+  std::optional<Duration> loop_period_ = context_.tracker.find_loop_period();
   bool uses_timestamps_ = may_share_timestamps();
 };
 
