@@ -77,11 +77,12 @@ def test_restarted_viewer_does_not_repeat_the_skips_of_its_previous_runs(deploym
 
 def test_restarted_viewer_reports_the_gap_after_a_restart_of_all_servers(deployment, long_sample_path):
     viewers = []
-    for _ in range(2):
+    for timestamp_offset_s in ("0", "1000"):  # The same bytes again would be a late copy.
         location = f"udp://{allocate_address()}"  # A file would lose no media.
         servers = [*deployment.start_seeders(3), deployment.start_publisher(location)]
         servers[-1].wait_for_log("publishing with")
-        servers.append(start_encoder(deployment, long_sample_path, "-f", "mpegts", location))
+        servers.append(start_encoder(
+            deployment, long_sample_path, "-output_ts_offset", timestamp_offset_s, "-f", "mpegts", location))
         viewers.append(deployment.start_viewer("--output", deployment.directory / "match.ts"))
         viewers[-1].wait_for_events("played")
         viewers[-1].terminate()
@@ -92,6 +93,9 @@ def test_restarted_viewer_reports_the_gap_after_a_restart_of_all_servers(deploym
     last, first = viewers[0].read_events("played")[-1], viewers[1].read_events("played")[0]
     missing_ms = first["time_ms"] - last["time_ms"] - 1000
     assert abs(sum_skipped_ms(viewers, range(last["segment"], first["segment"])) - missing_ms) < missing_ms / 2
+    gap, = viewers[1].read_events("gap")
+    assert gap["segment"] == first["segment"] and gap["min_duration_ms"] <= missing_ms <= gap["max_duration_ms"]
+    assert first["is_unverified"] and "input is unverified" in viewers[1].read_log()
 
 
 @pytest.mark.parametrize("restart_count", [10, 12], ids=["before_end_marker", "after_end_marker"])

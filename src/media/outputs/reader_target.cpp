@@ -41,7 +41,6 @@ bool ReaderTarget::wait_until_writable(std::size_t segment_size, Duration timeou
 
 int ReaderTarget::write_segment(const PlayerSegment& segment) {
   ByteView rest = *segment.media;
-  write_attempt_time_ = read_clock();
   // No signal interrupts a write that fits the pipe, so a suspended or killed viewer leaves a whole segment.
   if (enlarge_pipe(rest.size()))
     rest = rest.subspan(std::max<ssize_t>(write(file_.get(), rest.data(), rest.size()), 0));
