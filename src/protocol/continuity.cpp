@@ -7,9 +7,6 @@ namespace {
 
 using Kind = Transition::Kind;
 
-// Two feeds and an encoder's buffer move arrival times by less than this against the timestamps.
-constexpr Duration kMaxArrivalError = 1s;
-
 // The range of the true distance between two positions. `min_duration` is negative if their order is uncertain.
 Gap add_error(Duration distance, const PositionError& error) {
   return {distance, distance - error.max_excess,
@@ -28,6 +25,7 @@ Transition make_gap(Gap gap, bool continues_bytes = false) {
   gap.duration = std::max<Duration>(gap.duration, 0s);
   gap.min_duration = std::max<Duration>(gap.min_duration, 0s);
   if (gap.max_duration) gap.max_duration = std::max(*gap.max_duration, gap.duration);
+  if (continues_bytes && gap.max_duration == 0s) return {.continues_bytes = true};
   return {Kind::kGap, gap, continues_bytes};
 }
 
@@ -96,10 +94,6 @@ Transition classify_by_clocks(const Commit& played, const Commit& candidate, std
     if (lag > kMaxCopyLag + kDatingTolerance)
       gap->min_duration =
           std::min(gap->min_duration, candidate.descriptor.position - candidate.position_error.max_excess);
-    // After a restart of all servers, a restarted encoder is likelier than a late copy that has other positions.
-    const Duration distance = candidate.descriptor.position - played.get_end_position();
-    if (lag > kMaxArrivalError && gap->duration > 0s && abs(gap->duration - distance) > kCutTolerance)
-      gap->duration = interval;
   }
   return make_gap(*gap, has_chained_digests(played, candidate) && gap->duration == 0s);
 }

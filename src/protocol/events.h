@@ -39,10 +39,10 @@ struct PlayedEvent {
   TimePoint deadline = kNever;  // On the node's clock, erring early.
 };
 
-enum class SkipReason : std::uint8_t { kIncomplete, kUnpublished, kLate, kCongestion, kNoKeyframe };
+enum class SkipReason : std::uint8_t { kIncomplete, kUnpublished, kLate, kCongestion, kNoKeyframe, kPossibleRepeat };
 
 constexpr const char* format_skip_reason(SkipReason reason) {
-  constexpr std::array kNames{"incomplete", "unpublished", "late", "congestion", "no_keyframe"};
+  constexpr std::array kNames{"incomplete", "unpublished", "late", "congestion", "no_keyframe", "possible_repeat"};
   return kNames.at(static_cast<std::size_t>(reason));
 }
 

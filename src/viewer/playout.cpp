@@ -318,7 +318,7 @@ bool Playout::is_first_entry_duplicate(TimePoint now) {
   const TimelineEntry& first = entries.front();
   // Another publisher has marked the same end again.
   if (reporter_.is_between_streams() && first.commit && first.commit->media_size == 0) return true;
-  if (reporter_.has_passed(first) || reporter_.may_repeat_media(first)) return true;
+  if (reporter_.has_passed(first)) return true;
   if (!reporter_.is_first_entry_redundant(entries)) return false;
   const auto has_same_start = [&](const Commit& other) {
     return measure_lead(first.commit.value().descriptor, other.descriptor) == 0s;
@@ -357,6 +357,7 @@ SkipReason Playout::find_skip_reason() const {
 void Playout::play_first_entry(TimePoint now) {
   TimelineEntry& entry = timeline_.get_entries().front();
   const Commit& commit = entry.commit.value();
+  if (reporter_.may_repeat_media(entry)) return skip_first_entry(now, SkipReason::kPossibleRepeat);
   const bool is_contiguous = reporter_.is_contiguous(entry);
   if (!is_contiguous) keyframe_gate_.record_break();
   if (!keyframe_gate_.can_play(commit.flags)) return skip_first_entry(now, SkipReason::kNoKeyframe);

@@ -61,7 +61,7 @@ bool SkipReporter::end_stream(const StreamEnd& end) {
 Duration SkipReporter::estimate_rest(const StreamEnd& end) const {
   if (const std::optional<DatedCommit> newest = find_newest_commit(end.timeline)) {
     const Duration rest = end.position - newest->commit.descriptor.position;
-    const Duration distance = cursor_.measure_distance(*newest) + rest;
+    const Duration distance = measure_distance(*newest) + rest;
     // What was omitted as a possible copy has ended without reaching the played bytes, so it may have been other media.
     const MediaDigest last_digest =
         newest->commit.media_size > 0 ? newest->commit.digest : newest->commit.previous_digest;
@@ -101,10 +101,13 @@ void SkipReporter::add_commit(TimePoint now, const Commit& commit) {
   add_position(commit.descriptor, commit.get_end_position());
   commit_epoch_ = commit.descriptor.epoch;
   max_segment_duration_ = std::max(max_segment_duration_, commit.duration);
-  DatedCommit& newest = newest_commits_[commit.descriptor.timeline];
-  if (commit.descriptor.segment > newest.commit.descriptor.segment)
-    newest = {commit, find_ingest_time(now, commit.descriptor)};
-  if (newest_commits_.size() > kMaxTimelineCount) newest_commits_.erase(newest_commits_.begin());
+  auto& [newest, jump_position] = timelines_[commit.descriptor.timeline];
+  if (commit.descriptor.segment <= newest.commit.descriptor.segment) return;
+  const std::optional<Duration> step = compute_timestamp_step(newest.commit, commit.end_timestamp, commit.duration);
+  if (step && abs(*step - (commit.descriptor.position - newest.commit.get_end_position())) > kMaxEstimateError)
+    jump_position = commit.descriptor.position;
+  newest = {commit, find_ingest_time(now, commit.descriptor)};
+  if (timelines_.size() > kMaxTimelineCount) timelines_.erase(timelines_.begin());
 }
 
 void SkipReporter::add_welcome_clock(TimePoint hello_time, const ClockReading& reading) {
@@ -169,6 +172,12 @@ TimePoint SkipReporter::compute_estimate_time(Entries entries) const {
 void SkipReporter::report_media_before(const TimelineEntry& entry) {
   std::optional<Duration> gap = has_begun() ? locate_entry(entry) : std::nullopt;
   if (!gap) return;
+  // The cursor may have been related to this timeline before the commit that bounds the gap arrived.
+  if (const auto transition = classify_entry(entry);
+      transition && has_played_ && !cursor_.missed_gap && cursor_.last_segment != 0) {
+    const Duration min_gap = transition->gap.min_duration - cursor_.reported_duration;
+    if (min_gap > *gap && min_gap > 0s) gap = transition->gap.duration - cursor_.reported_duration;
+  }
   if (is_contiguous(entry)) gap = std::min<Duration>(*gap, 0s);
   cursor_.align_with_segment(entry.descriptor.value(), find_ingest_time(entry), *gap);
   unlocated_duration_ = {};
@@ -265,9 +274,9 @@ std::optional<TimePoint> SkipReporter::find_ingest_time(TimePoint now, const Seg
 }
 
 std::optional<DatedCommit> SkipReporter::find_newest_commit(SegmentNumber timeline) const {
-  const auto item = newest_commits_.find(timeline);
-  if (item == newest_commits_.end()) return std::nullopt;
-  DatedCommit newest = item->second;
+  const auto item = timelines_.find(timeline);
+  if (item == timelines_.end()) return std::nullopt;
+  DatedCommit newest = item->second.newest_commit;
   if (const auto time = find_ingest_time(run_time_, newest.commit.descriptor)) newest.ingest_time = time;
   return newest.ingest_time ? std::optional(newest) : std::nullopt;
 }
@@ -277,12 +286,23 @@ std::optional<Transition> SkipReporter::classify_entry(const TimelineEntry& entr
   return cursor_.classify_commit({*entry.commit, find_ingest_time(entry)});
 }
 
+// Timestamps that have just jumped, as in a loop, still show that media may repeat, but not how much is missing.
+Duration SkipReporter::measure_distance(DatedCommit candidate) const {
+  const auto follows_jump = [&](const Commit& commit) {
+    const auto item = timelines_.find(commit.descriptor.timeline);
+    return item != timelines_.end() && item->second.timestamp_jump_position > commit.descriptor.position - kMaxCopyLag;
+  };
+  if (cursor_.reference && (follows_jump(cursor_.reference->commit) || follows_jump(candidate.commit)))
+    candidate.commit.end_timestamp = 0;
+  return cursor_.measure_distance(candidate);
+}
+
 std::optional<Duration> SkipReporter::locate_descriptor(const SegmentDescriptor& descriptor) const {
   if (state_ == State::kJoining) return std::nullopt;
   if (descriptor.timeline == cursor_.timeline) return descriptor.position - cursor_.position;
   const std::optional<DatedCommit> newest = find_newest_commit(descriptor.timeline);
   if (!newest) return std::nullopt;
-  return cursor_.measure_distance(*newest) + descriptor.position - newest->commit.descriptor.position;
+  return measure_distance(*newest) + descriptor.position - newest->commit.descriptor.position;
 }
 
 std::optional<Duration> SkipReporter::locate_entry(const TimelineEntry& entry) const {
@@ -290,14 +310,14 @@ std::optional<Duration> SkipReporter::locate_entry(const TimelineEntry& entry) c
   if (entry.descriptor->timeline == cursor_.timeline) return locate_descriptor(*entry.descriptor);
   const std::optional<TimePoint> ingest_time = find_ingest_time(entry);
   if (!ingest_time) return std::nullopt;
-  if (entry.commit) return cursor_.measure_distance({*entry.commit, ingest_time});
+  if (entry.commit) return measure_distance({*entry.commit, ingest_time});
   if (const std::optional<Duration> distance = locate_descriptor(*entry.descriptor)) return distance;
   // A segment that is published again is old at its announcement, and its commit follows within a few round trips.
   const TimePoint timeout =
       std::clamp(entry.learn_time, *ingest_time + live_delay_ * 5 / 8, *ingest_time + live_delay_ * 13 / 16) +
       live_delay_ / 8;
   if (run_time_ < timeout) return std::nullopt;
-  return cursor_.measure_distance({{.descriptor = *entry.descriptor}, ingest_time});
+  return measure_distance({{.descriptor = *entry.descriptor}, ingest_time});
 }
 
 std::optional<Duration> SkipReporter::measure_later_gap(Entries entries) const {

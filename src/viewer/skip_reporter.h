@@ -77,12 +77,18 @@ class SkipReporter {
     kAccounting,  // All media after the cursor is played or reported by its deadline.
   };
 
+  struct KnownTimeline {
+    DatedCommit newest_commit;
+    std::optional<Duration> timestamp_jump_position;  // The latest.
+  };
+
   // On the viewer's clock. It may rest on one seeder's word, so it never decides when a segment is played.
   [[nodiscard]] std::optional<TimePoint> find_ingest_time(const TimelineEntry& entry) const;
   [[nodiscard]] std::optional<TimePoint> find_ingest_time(TimePoint now, const SegmentDescriptor& descriptor) const;
   // The newest commit of `timeline`, if it can be dated.
   [[nodiscard]] std::optional<DatedCommit> find_newest_commit(SegmentNumber timeline) const;
   [[nodiscard]] std::optional<Transition> classify_entry(const TimelineEntry& entry) const;
+  [[nodiscard]] Duration measure_distance(DatedCommit candidate) const;
   // As locate_descriptor. Shortly before its deadline, the clock alone locates an entry of another timeline.
   [[nodiscard]] std::optional<Duration> locate_entry(const TimelineEntry& entry) const;
   // The same, up to the earliest of the entries after the first.
@@ -110,8 +116,8 @@ class SkipReporter {
   std::tuple<SegmentNumber, Duration, SegmentNumber> known_end_;  // Timeline, position and epoch.
   Duration target_duration_ = kDefaultSegmentDuration;
   Duration max_segment_duration_{};
-  std::map<SegmentNumber, DatedCommit> newest_commits_;  // By timeline.
-  SegmentNumber commit_epoch_ = 0;                       // Of the commit that arrived last.
+  std::map<SegmentNumber, KnownTimeline> timelines_;
+  SegmentNumber commit_epoch_ = 0;  // Of the commit that arrived last.
   SegmentNumber welcome_epoch_ = 0;
   Duration welcome_clock_offset_{};
 };

@@ -24,7 +24,8 @@ void StreamStatusTracker::record_play(TimePoint now) {
 }
 
 void StreamStatusTracker::record_skip(TimePoint now, SkipReason reason) {
-  if (reason != SkipReason::kUnpublished && reason != SkipReason::kNoKeyframe) fetch_failure_time_ = now;
+  if (reason == SkipReason::kIncomplete || reason == SkipReason::kLate || reason == SkipReason::kCongestion)
+    fetch_failure_time_ = now;
 }
 
 void StreamStatusTracker::record_end() {

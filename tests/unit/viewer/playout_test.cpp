@@ -121,9 +121,17 @@ TEST_F(NewTimelineTest, GapIsMeasuredByTimestampsThatContinue) {
 
 TEST_F(NewTimelineTest, GapAfterAnEncoderRestartIsMeasuredByTheClock) {
   add_sender();
-  segment.commit.end_timestamp = 3 * 90'000;
+  segment.commit.end_timestamp = 300 * 90'000;
   deliver_segment(segment);
   EXPECT_NEAR(to_seconds(sum_reports_until(15s)), 9.138, 0.02);
+}
+
+TEST_F(NewTimelineTest, BoundsCoverALateCopyAndARestartedEncoderWithCloseTimestamps) {
+  add_sender();
+  segment.commit.end_timestamp = 3 * 90'000;
+  deliver_segment(segment);
+  EXPECT_EQ(sum_reports_until(15s), 1s);
+  for (const Duration duration : {1000ms, 9138ms}) expect_one_gap(duration, 9s);
 }
 
 TEST_F(PlayoutTest, ViewerThatWaitedReportsTheStartOfTheStreamIfItMissesIt) {
