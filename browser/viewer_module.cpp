@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "media/outputs/browser_feed.h"
 #include "media/outputs/entry_segment.h"
+#include "protocol/cdn_access.h"
 #include "viewer/gap_accumulator.h"
 #include "viewer/release_gate.h"
 #include "viewer/stream_status.h"
@@ -38,13 +39,19 @@ Endpoint parse_endpoint(const std::string& text) {
   return endpoint;
 }
 
+std::vector<Endpoint> parse_endpoints(const Json& addresses) {
+  std::vector<Endpoint> endpoints;
+  for (const Json& address : addresses) endpoints.push_back(parse_endpoint(address));
+  return endpoints;
+}
+
 ViewerConfig make_viewer_config(const Json& options) {
   ViewerConfig config{.token = parse_viewer_token(options.at("token").get<std::string>()),
                       .entropy = generate_secret(),
                       .live_delay = from_milliseconds(options.at("live_delay_ms")),
                       .has_sessions = true,
                       .outlives_stream = true};
-  for (const Json& seeder : options.at("seeders")) config.bootstrap_seeders.push_back(parse_endpoint(seeder));
+  config.bootstrap_seeders = parse_endpoints(options.at("seeders"));
   return config;
 }
 
@@ -177,6 +184,11 @@ Endpoint parse_input_address(std::size_t size) { return parse_endpoint({input.be
 // The input is a JSON object.
 [[clang::export_name("startViewer")]] void start_viewer() { instance.emplace(Json::parse(input)); }
 
+// The input is a JSON array of addresses.
+[[clang::export_name("setSeeders")]] void set_seeders() {
+  instance->get_viewer().set_bootstrap_seeders(parse_endpoints(Json::parse(input)));
+}
+
 // The input is the source address, then the payload.
 [[clang::export_name("receiveDatagram")]] void receive_datagram(std::size_t address_size) {
   instance->get_viewer().receive_datagram(read_clock(),
@@ -209,6 +221,13 @@ Endpoint parse_input_address(std::size_t size) { return parse_endpoint({input.be
     if (!packet.get_payload().empty()) append_bytes(output, packet.get_bytes());
   });
   post_json(Json::object(), output);
+}
+
+// The input is a token. Posts the credential as a message, and needs no viewer.
+[[clang::export_name("deriveCdnCredential")]] void post_cdn_credential(double expiry_unix_s) {
+  const Credential credential = parse_viewer_token(std::string(input.begin(), input.end())).credential;
+  post_json({{"message",
+              format_cdn_credential(derive_cdn_credential(credential, static_cast<std::uint64_t>(expiry_unix_s)))}});
 }
 
 [[clang::export_name("stopViewer")]] void stop_viewer() { instance->get_viewer().begin_shutdown(read_clock()); }

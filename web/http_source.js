@@ -43,6 +43,7 @@ async function readRecords(body, handleRecord) {
 export class HttpSource {
   #segmentRequest = new AbortController();
   #isRefused = false;
+  #error = ''; // With which the viewer that last answered was exiting.
   #tabLimiter = new TabLimiter(() => this.#segmentRequest.abort());
 
   /**
@@ -71,15 +72,26 @@ export class HttpSource {
       } catch (error) {
         console.debug(error); // The statistics tell the user why.
       }
+      this.#fetchStatistics(); // A hidden tab's next poll may come after the viewer's exit.
+    }
+  }
+
+  /** @returns {Promise<Statistics>} */
+  async #fetchStatistics() {
+    try {
+      const response = await fetch('statistics.json', { signal: AbortSignal.timeout(RESPONSE_TIMEOUT_MS) });
+      const statistics = await response.json();
+      this.#error = statistics.error;
+      return statistics;
+    } catch ({ name }) {
+      return { state: name === 'TimeoutError' ? 'viewer_unresponsive' : 'viewer_unreachable', error: this.#error };
     }
   }
 
   /** @param {(statistics: Statistics) => void} handleStatistics */
   async #pollStatistics(handleStatistics) {
     for (;; await waitForTimeout(POLL_INTERVAL_MS)) {
-      const statistics = await fetch('statistics.json', { signal: AbortSignal.timeout(RESPONSE_TIMEOUT_MS) })
-        .then((response) => response.json())
-        .catch((error) => ({ state: error.name === 'TimeoutError' ? 'viewer_unresponsive' : 'viewer_unreachable' }));
+      const statistics = await this.#fetchStatistics();
       // A connection that a network change has broken would otherwise stay open.
       if (statistics.state === 'viewer_unresponsive') this.#segmentRequest.abort();
       if (statistics.senders && (this.#isRefused || this.#tabLimiter.isOverLimit)) statistics.state = 'too_many_players';

@@ -4,7 +4,11 @@
 /** @type {Record<string, [string, string]>} */
 const STREAM_STATES = {
   connecting: ['Connecting', 'Connecting to the stream.'],
-  no_seeder: ['No connection', 'No server of this stream answers. Check your internet connection. Retrying.'],
+  no_seeder: ['No connection', 'No server of this stream answers. The servers or the network may be down. Retrying.'],
+  servers_unreachable: ['No connection', 'This site answers, but the servers of the stream do not. They are down, or ' +
+                                         'this network blocks them. Retrying.'],
+  offline: ['No connection', 'Neither this site nor the servers of the stream answer. Check your internet ' +
+                             'connection. Retrying.'],
   not_started: ['Waiting', 'The stream has not started. It will play here when it does.'],
   starting: ['Starting', 'The stream is about to play.'],
   source_stopped: ['No signal', 'The servers have no new video. Your connection works, and playback will ' +
@@ -20,7 +24,39 @@ const STREAM_STATES = {
                                        'continue when it is back.'],
   too_many_players: ['Busy', 'Too many players are connected to "braidcast watch". Close one of them.'],
   no_media_source: ['Unsupported', 'This browser cannot play live video in a page. Open the HLS address instead.'],
+  // The first four are also AccessResults (src/protocol/cdn_access.h).
+  expired_token: ['No access', 'This link has expired. Ask for a new one.'],
+  revoked_token: ['No access', 'This link has been canceled. Ask for a new one.'],
+  stream_not_in_token: ['No access', 'This link is not valid for this stream. Ask for a new one.'],
+  invalid_credential: ['No access', 'This link is not valid for the current keys of this stream. Ask for a new one.'],
+  replaced_keys: ['No access', 'The broadcaster has replaced all links. Ask for a new one.'],
+  viewer_limit: ['No access', 'This link is playing on too many devices. Reload the page to watch here.'],
+  damaged_token: ['No access', 'This link is not valid. Check that you opened all of it.'],
 };
+
+// The first that matches a viewer's error applies.
+/** @type {[RegExp, string][]} */
+const DENIAL_PATTERNS = [
+  [/token has expired/, 'expired_token'],
+  [/token was revoked/, 'revoked_token'],
+  [/token has more viewers/, 'viewer_limit'],
+  [/token does not cover/, 'stream_not_in_token'],
+  [/wrong token/, 'invalid_credential'],
+  [/(the|viewer) token/, 'damaged_token'],
+];
+
+/**
+ * Returns the state for a viewer's `error` if that is about its token.
+ * @param {string} error
+ */
+export function findAccessDenial(error) {
+  return DENIAL_PATTERNS.find(([pattern]) => pattern.test(error))?.[1];
+}
+
+/** @param {string | undefined} state */
+export function isAccessDenial(state) {
+  return STREAM_STATES[state]?.[0] === 'No access';
+}
 
 /** @param {string} state */
 export function describeStreamState(state) {
@@ -51,6 +87,10 @@ export function describePlayback(status, player) {
    */
   const describeState = (label, message = '') => ({ label, message, notice });
 
+  if (status.error) {
+    const label = findAccessDenial(status.error) ? 'No access' : 'Disconnected';
+    return describeState(label, `"braidcast watch" has stopped: ${status.error}.`);
+  }
   // Buffered media may outlast the stream, but says nothing about a source that is not there.
   const isBuffered = player.isPlaying && ['ended', 'starting', 'skipping'].includes(status.state);
   if (status.state !== 'playing' && !isBuffered) {

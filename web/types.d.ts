@@ -39,6 +39,7 @@ interface SegmentStatistics {
 
 interface Statistics {
   state: string;
+  error?: string;
   suggested_live_delay_ms?: number;
   played_count?: number;
   skipped_count?: number;

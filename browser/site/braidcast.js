@@ -4,7 +4,9 @@ import { listSupportedCodecs } from './codecs.js';
 import { HlsFallback } from './hls_fallback.js';
 import { LivePlayer } from './live_player.js';
 import './mpegts.js';
-import { describePlayback } from './playback_state.js';
+import { OutageMonitor } from './outage_monitor.js';
+import { describePlayback, describeStreamState, findAccessDenial } from './playback_state.js';
+import { describePolicyViolation } from './policy_violation.js';
 import { parseRecord } from './segment_record.js';
 
 const STATUS_INTERVAL_MS = 200;
@@ -12,6 +14,8 @@ const STATUS_INTERVAL_MS = 200;
 const FALLBACK_TIMEOUT_MS = 8000;
 // 'starting' counts only until media arrives, since it then lasts until a keyframe.
 const FALLBACK_STATES = ['connecting', 'no_seeder', 'skipping', 'delay_too_short'];
+// What a request that the page's policy has blocked looks like.
+const BLOCKED_LABELS = ['No connection', 'Disconnected', 'Buffering', 'Cannot decode'];
 const MODULE_RETRY_DELAY_MS = 2000;
 // The worker releases a segment 200 ms before its deadline, and the element's buffer lasts 300 ms beyond that.
 const MAX_EVENT_DELAY_MS = 500;
@@ -25,15 +29,8 @@ async function compileModule() {
 
 /** @param {string} message */
 function describeError(message) {
-  if (/expired/.test(message)) return { label: 'No access', message: 'This link has expired. Ask for a new one.' };
-  if (/revoked/.test(message)) return { label: 'No access', message: 'This link has been canceled. Ask for a new one.' };
-  if (/limit/.test(message)) {
-    return { label: 'No access', message: 'This link is playing on too many devices. Reload the page to watch here.' };
-  }
-  if (/(the|viewer|wrong) token/.test(message)) {
-    return { label: 'No access', message: 'This link is not valid. Check that you opened all of it.' };
-  }
-  return { label: 'Disconnected', message: `The player has stopped: ${message}.` };
+  const denial = findAccessDenial(message);
+  return denial ? describeStreamState(denial) : { label: 'Disconnected', message: `The player has stopped: ${message}.` };
 }
 
 export class BraidcastPlayer extends EventTarget {
@@ -57,18 +54,27 @@ export class BraidcastPlayer extends EventTarget {
   #gap = null; // The bounds of the media that is missing since the last played segment.
   #fallbackTime = performance.now() + FALLBACK_TIMEOUT_MS;
   #statusTimer;
+  #outageMonitor;
+  #listeners = new AbortController();
+  /** @type {string | undefined} */
+  #policyViolation; // The first since the picture last moved.
 
   /**
-   * `config` is the output of `braidcast page-config`. `lastFrame` is an optional canvas that covers `video`.
+   * `config` is the output of `braidcast page-config`, and `configUrl` where to read it again during an outage.
+   * `lastFrame` is an optional canvas that covers `video`.
    * @param {HTMLVideoElement} video
-   * @param {{token: string, config: PageConfig, lastFrame?: HTMLCanvasElement}} options
+   * @param {{token: string, config: PageConfig, configUrl?: string, lastFrame?: HTMLCanvasElement}} options
    */
-  constructor(video, { token, config, lastFrame = document.createElement('canvas') }) {
+  constructor(video, { token, config, configUrl, lastFrame = document.createElement('canvas') }) {
     super();
     if (config?.version !== 1) throw new Error(`config.version is ${config?.version}; expected 1, from "braidcast page-config"`);
     this.#statusTimer = setInterval(() => this.#reportStatus(), STATUS_INTERVAL_MS);
     this.#video = video;
     this.#options = { ...config, token, codecs: listSupportedCodecs() };
+    this.#outageMonitor = new OutageMonitor(config, configUrl, (changedConfig) => this.#applyConfig(changedConfig));
+    document.addEventListener('securitypolicyviolation', (event) => {
+      this.#policyViolation ??= describePolicyViolation(event, this.#options);
+    }, { signal: this.#listeners.signal });
     if (window.WebTransport && this.#options.codecs.length > 0) {
       this.#livePlayer = new LivePlayer(video, lastFrame);
       this.#worker = new Worker(new URL('worker.js', import.meta.url), { type: 'module' });
@@ -87,8 +93,15 @@ export class BraidcastPlayer extends EventTarget {
 
   destroy() {
     clearInterval(this.#statusTimer);
+    this.#listeners.abort();
     this.#stopWorker();
     this.#fallback?.destroy();
+  }
+
+  /** @param {PageConfig} config */
+  #applyConfig({ seeders, certificates, hls_url: hlsUrl }) {
+    Object.assign(this.#options, { seeders, certificates, hls_url: hlsUrl });
+    if (this.#options.module) this.#worker?.postMessage(this.#options);
   }
 
   async #startViewer() {
@@ -113,6 +126,10 @@ export class BraidcastPlayer extends EventTarget {
     if (type === 'status') {
       this.#status = /** @type {Statistics} */ (detail);
       this.#hasReceivedMedia ||= detail.senders.some((sender) => sender.receive_rate_kbps > 0);
+      return;
+    }
+    if (type === 'violation') {
+      this.#policyViolation ??= detail.message;
       return;
     }
     if (type === 'preview') {
@@ -173,15 +190,24 @@ export class BraidcastPlayer extends EventTarget {
       this.#fallbackTime = performance.now() + FALLBACK_TIMEOUT_MS;
     }
     if (this.#options.hls_url && performance.now() >= this.#fallbackTime) this.#startFallback();
-    const description =
-      this.#fallback?.describePlayback() ?? this.#finalDescription ?? describePlayback(this.#status, this.#livePlayer);
-    this.dispatchEvent(new CustomEvent('status', { detail: { ...this.#status, notice: '', ...description } }));
+    this.dispatchEvent(new CustomEvent('status', { detail: { ...this.#status, notice: '', ...this.#describeStatus() } }));
+  }
+
+  /** @returns {PlaybackDescription} */
+  #describeStatus() {
+    /** @param {string} state */
+    const refineState = (state) => this.#outageMonitor.refineState(state, !this.#fallback);
+    const description = this.#fallback?.describePlayback(refineState) ?? this.#finalDescription ??
+      describePlayback({ ...this.#status, state: refineState(this.#status.state) }, this.#livePlayer);
+    if (description.label === 'Live') this.#policyViolation = undefined;
+    const isBlocked = this.#policyViolation && BLOCKED_LABELS.includes(description.label);
+    return isBlocked ? { label: 'Blocked', message: this.#policyViolation } : description;
   }
 
   #startFallback() {
     this.#stopWorker();
     this.#status = { state: 'hls', senders: [] };
-    this.#fallback = new HlsFallback(this.#video, this.#options.hls_url, compileModule);
+    this.#fallback = new HlsFallback(this.#video, this.#options.hls_url, this.#options.token, compileModule);
   }
 
   #stopWorker() {

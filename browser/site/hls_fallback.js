@@ -1,8 +1,9 @@
 // Plays the broadcaster's HLS address where WebTransport is missing or blocked.
 
+import { CdnAccess, FIXED_ADDRESS_LIFETIME_S, removeCredentials } from './cdn_access.js';
 import { correctMpegAudioTimestamps } from './hls_mpeg_audio.js';
 import { HlsSegmentAdapter } from './hls_segment_adapter.js';
-import { describeStreamState } from './playback_state.js';
+import { describeStreamState, isAccessDenial } from './playback_state.js';
 
 const CONTROL_INTERVAL_MS = 2000;
 const PLAYLIST_TIMEOUT_MS = 5000;
@@ -47,6 +48,7 @@ function makeHlsConfig() {
 export class HlsFallback {
   #video;
   #url;
+  #access;
   /** @type {Hls | null} */
   #hls = null;
   #listeners = new AbortController();
@@ -72,9 +74,11 @@ export class HlsFallback {
   /**
    * @param {HTMLVideoElement} video
    * @param {string} url
+   * @param {string} token
    * @param {() => Promise<WebAssembly.Module>} loadModule
    */
-  constructor(video, url, loadModule) {
+  constructor(video, url, token, loadModule) {
+    this.#access = new CdnAccess(url, token, loadModule);
     this.#adapter = new HlsSegmentAdapter(loadModule);
     this.#video = video;
     this.#url = url;
@@ -91,8 +95,12 @@ export class HlsFallback {
     this.#controlPlayback();
   }
 
-  // Returns a state as describePlayback does.
-  describePlayback() {
+  /**
+   * Returns a state as describePlayback does.
+   * @param {(state: string) => string} refineState
+   */
+  describePlayback(refineState) {
+    const state = refineState(this.#playlistState);
     const { hiddenCodec, hiddenVideoCodec } = this.#adapter;
     const lacksPicture = hiddenVideoCodec && !this.#trackNames?.includes('video');
     if (lacksPicture && (this.#isPlaying || this.#playlistState === 'playing')) {
@@ -102,7 +110,7 @@ export class HlsFallback {
     const soundNotice = lacksSound ? `No sound. This browser cannot play ${hiddenCodec}. ` : '';
     const notice = `${soundNotice}Playing over HLS, with a longer delay.`;
     if (this.#isPlaying) return { label: 'Live', message: '', notice };
-    if (this.#playlistState !== 'playing') return { ...describeStreamState(this.#playlistState), notice: '' };
+    if (state !== 'playing') return { ...describeStreamState(state), notice: '' };
     return { label: this.#isPaused ? 'Paused' : 'Buffering', message: '', notice };
   }
 
@@ -186,7 +194,7 @@ export class HlsFallback {
     if (!paused && !seeking && currentTime > this.#progress.position) {
       this.#progress.time = performance.now();
       const fragment = this.#hls?.latestLevelDetails?.fragments.findLast(({ start }) => start < currentTime);
-      this.#playedUrl = fragment?.url ?? this.#playedUrl;
+      if (fragment) this.#playedUrl = removeCredentials(fragment.url);
     }
     this.#progress.position = currentTime;
   }
@@ -196,7 +204,7 @@ export class HlsFallback {
    * @param {import('hls.js').LevelDetails} details
    */
   #skipPlayedMedia({ fragments }) {
-    const lastNumber = fragments.find(({ url }) => url === this.#playedUrl)?.sn ?? -1;
+    const lastNumber = fragments.find(({ url }) => removeCredentials(url) === this.#playedUrl)?.sn ?? -1;
     this.#adapter.seekSequenceNumber = lastNumber + 1;
     if (lastNumber >= 0) this.#video.playbackRate = 0; // The element would otherwise play between the seeks.
     /**
@@ -240,10 +248,12 @@ export class HlsFallback {
   async #fetchPlaylistState() {
     // A browser remembers a failed import by its URL.
     if (!window.Hls) await import(`./hls.light.min.js#${performance.now()}`);
-    const response = await fetch(this.#url, { cache: 'no-store', signal: AbortSignal.timeout(PLAYLIST_TIMEOUT_MS) });
+    const signal = AbortSignal.timeout(PLAYLIST_TIMEOUT_MS);
+    const { response, denial } = await this.#access.fetchPlaylist({ cache: 'no-store', signal });
+    if (isAccessDenial(denial)) return denial;
     if (response.status === 503) return this.#progress.time > 0 ? 'source_stopped' : 'no_playlist';
     if (!response.ok) return 'playlist_refused';
-    const text = await response.text();
+    const text = removeCredentials(await response.text());
     if (text !== this.#playlist.text) {
       this.#playlist = {
         text, changeTime: performance.now(), hasAdvanced: this.#hasRecentCheck, previousFetchTime: this.#fetchTime,
@@ -269,7 +279,9 @@ export class HlsFallback {
     this.#haveTracksChanged = this.#lacksAudio = false;
     this.#nextSequenceNumber = undefined;
     if (Hls.isSupported()) {
-      this.#hls = new Hls(makeHlsConfig());
+      this.#hls = new Hls({
+        ...makeHlsConfig(), xhrSetup: (request, url) => request.open('GET', this.#access.authorizeUrl(url)),
+      });
       correctMpegAudioTimestamps(this.#hls);
       this.#adapter.installLoader(this.#hls, (number) => this.#requestRestart(number));
       this.#hls.on(Hls.Events.MANIFEST_LOADED, (_, { levels: [{ details }] }) => {
@@ -292,7 +304,7 @@ export class HlsFallback {
       this.#hls.loadSource(this.#url);
       this.#hls.attachMedia(this.#video);
     } else {
-      this.#video.src = this.#url;
+      this.#video.src = this.#access.authorizeUrl(this.#url, FIXED_ADDRESS_LIFETIME_S);
     }
     // If the browser refuses to start by itself, its controls show a play button.
     this.#video.play().catch(({ name }) => name === 'NotAllowedError' && (this.#pauseTime = performance.now()));

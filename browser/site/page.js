@@ -35,6 +35,7 @@ async function startPlayer() {
   const player = new playerModule.BraidcastPlayer(video, {
     token: new URLSearchParams(`token=${location.hash.slice(1)}`).get('token'),
     config,
+    configUrl: 'braidcast.json',
     lastFrame: document.querySelector('#last-frame'),
   });
   player.addEventListener('status', (event) => renderStatus(/** @type {CustomEvent} */ (event).detail));

@@ -39,6 +39,7 @@ function selectCertificateHashes({ first_period_index: firstIndex, period_s: per
 }
 
 export class SessionPool {
+  /** @type {PageConfig['certificates']} */
   #certificates;
   #handlers;
   /** @type {Map<string, Session>} */
@@ -53,10 +54,15 @@ export class SessionPool {
    * @param {{handleDatagram(address: string, payload: Uint8Array): void, handleSessionStart(address: string): void}} handlers
    */
   constructor(certificates, handlers) {
-    selectCertificateHashes(certificates);
-    this.#certificates = certificates;
+    this.setCertificates(certificates);
     this.#handlers = handlers;
     setInterval(() => this.#openDeferredSessions(performance.now()), DEFERRED_RETRY_INTERVAL_MS);
+  }
+
+  /** @param {PageConfig['certificates']} certificates */
+  setCertificates(certificates) {
+    selectCertificateHashes(certificates);
+    this.#certificates = certificates;
   }
 
   /**

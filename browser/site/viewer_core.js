@@ -62,6 +62,11 @@ export class ViewerCore {
     this.#callModule('startViewer', JSON.stringify(options));
   }
 
+  /** @param {PageConfig} config */
+  setSeeders({ seeders }) {
+    this.#callModule('setSeeders', JSON.stringify(seeders));
+  }
+
   /**
    * @param {string} address
    * @param {Uint8Array} payload
@@ -87,9 +92,23 @@ export class ViewerCore {
    */
   adaptSegment(media, pid, startsDecoder, hidesSeekPoint) {
     if (!this.#exports) return;
-    const pointer = this.#exports.resizeInput(media.length);
-    new Uint8Array(this.#exports.memory.buffer).set(media, pointer);
+    this.#writeInput(media);
     this.#exports.adaptSegment(pid, startsDecoder, hidesSeekPoint);
+  }
+
+  /**
+   * @param {string} token
+   * @param {number} expiryTimeS
+   */
+  deriveCdnCredential(token, expiryTimeS) {
+    this.#writeInput(encoder.encode(token));
+    this.#exports.deriveCdnCredential(expiryTimeS);
+  }
+
+  /** @param {Uint8Array} bytes */
+  #writeInput(bytes) {
+    const pointer = this.#exports.resizeInput(bytes.length);
+    new Uint8Array(this.#exports.memory.buffer).set(bytes, pointer);
   }
 
   /**

@@ -23,6 +23,14 @@ constexpr Duration kHlsEndTimeout = 12s;
 constexpr Duration kMaxEventDelay = PlayerQueue::kMaxLag + 1s;
 constexpr const char* kStalledReason = "player_stalled";
 
+std::vector<Endpoint> list_answering_senders(const ViewerStatistics& statistics) {
+  std::vector<Endpoint> endpoints;
+  for (const SenderStatistics& sender : statistics.senders) {
+    if (!sender.is_suspected) endpoints.push_back(sender.endpoint);
+  }
+  return endpoints;
+}
+
 }  // namespace
 
 WatchSession::WatchSession(const WatchConfig& config)
@@ -46,6 +54,7 @@ WatchSession::WatchSession(const WatchConfig& config)
   }
   if (config.cdn_origin) {
     cdn_origin_.emplace(*config.cdn_origin);
+    cdn_origin_->set_seeders(config.viewer.bootstrap_seeders);
     log_info("serving a CDN at {}", cdn_origin_->get_playlist_url());
   }
   check_distinct_outputs("--output", config.output_path, "--events", config.role.events_path);
@@ -96,6 +105,7 @@ bool WatchSession::run_until_finished() {
 
 void WatchSession::handle_event(const Event& event) {
   const auto* finished = std::get_if<FinishedEvent>(&event);
+  if (finished && http_output_) http_output_->report_error(finished->error);
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
     play_segment(*played);
   } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
@@ -237,6 +247,7 @@ void WatchSession::update_status() {
   was_refused_ |= statistics.is_waiting;
   save_stream_end();
   if (cdn_origin_ && statistics.newest_commit.flags.is_end_of_stream) cdn_origin_->confirm_end(statistics.contact_time);
+  if (cdn_origin_) cdn_origin_->set_seeders(list_answering_senders(statistics));
   const StreamStatus status = status_tracker_.update_status(now, statistics);
   if (http_output_) {
     http_output_->update_statistics(statistics, status);

@@ -5,6 +5,7 @@
 #include <absl/strings/strip.h>
 
 #include "common/error.h"
+#include "media/outputs/access_endpoint.h"
 #include "media/outputs/media_response.h"
 #include "media/outputs/origin_content.h"
 #include "runtime/http/http_server.h"
@@ -51,10 +52,12 @@ class CdnOrigin::Server {
   explicit Server(const CdnOriginConfig& config)
       : secret_digests_(hash_secrets(config.secrets)),
         read_clock_(config.read_clock),
+        access_(config.token),
         server_({"--cdn-origin", config.host, config.port, kMaxConnectionCount, 0, kShutdownTimeout},
                 std::bind_front(&Server::handle_request, this)) {}
 
   [[nodiscard]] std::string get_url() const { return server_.get_url(); }
+  AccessEndpoint& get_access_endpoint() { return access_; }
 
   // Calls a method of the content with the current time and `arguments`.
   auto call_content(auto method, const auto&... arguments) {
@@ -68,6 +71,7 @@ class CdnOrigin::Server {
     if (std::ranges::count(secret_digests_, hash_secret(request.get_header(kSecretHeader))) == 0) {
       return make_http_error(403, fmt::format("expected a line of --cdn-secret-file in {}", kSecretHeader));
     }
+    if (request.path == "/access") return access_.handle_request(request);
     const bool is_playlist = request.path == "/stream.m3u8";
     HttpResponse response = check_http_method(request, "GET")
                                 .value_or(is_playlist ? serve_playlist()
@@ -90,6 +94,7 @@ class CdnOrigin::Server {
   std::function<TimePoint()> read_clock_;
   std::mutex mutex_;
   OriginContent content_;
+  AccessEndpoint access_;
   HttpServer server_;
 };
 
@@ -98,6 +103,10 @@ CdnOrigin::CdnOrigin(const CdnOriginConfig& config) : server_(std::make_unique<S
 CdnOrigin::~CdnOrigin() = default;
 
 std::string CdnOrigin::get_playlist_url() const { return server_->get_url() + "stream.m3u8"; }
+
+void CdnOrigin::set_seeders(std::vector<Endpoint> seeders) {
+  server_->get_access_endpoint().set_seeders(std::move(seeders));
+}
 
 void CdnOrigin::write_segment(const PlayerSegment& segment, TimePoint due_time) {
   server_->call_content(&OriginContent::add_segment, segment, due_time);

@@ -5,7 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "common/endpoint.h"
 #include "media/player_segment.h"
+#include "protocol/keys.h"
 #include "runtime/loop/clock.h"
 
 namespace braidcast {
@@ -15,6 +17,7 @@ struct CdnOriginConfig {
   std::uint16_t port = 0;            // 0 selects a free port.
   std::vector<std::string> secrets;  // A request must carry one of them.
   std::function<TimePoint()> read_clock = braidcast::read_clock;
+  ViewerToken token;  // With which it asks the seeders about credentials.
 };
 
 // Returns the lines of a --cdn-secret-file. Throws a UserError that contains none of them.
@@ -29,6 +32,8 @@ class CdnOrigin {
   ~CdnOrigin();
 
   [[nodiscard]] std::string get_playlist_url() const;
+  // Those that /access asks.
+  void set_seeders(std::vector<Endpoint> seeders);
 
   // See OriginContent.
   void write_segment(const PlayerSegment& segment, TimePoint due_time);

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <atomic>
+#include <thread>
 
 #include "media/outputs/browser_feed.h"
 #include "media/outputs/media_response.h"
@@ -22,6 +23,7 @@ constexpr std::size_t kMaxConnectionCount = 256;
 constexpr Duration kShutdownTimeout = PlayerQueue::kMaxLag + 1500ms;
 // An HLS player makes a request in each target duration.
 constexpr Duration kHlsIdleTimeout = HlsPlaylist::kTargetDuration + 1s;
+constexpr Duration kErrorReportDuration = 1s;
 constexpr Duration kFirstPlaylistTimeout = 30s;
 // The default grows to several seconds of media, which would hide a stalled player from its queue.
 constexpr int kSendBufferSize = 128 << 10;
@@ -45,7 +47,10 @@ class HttpOutput::Server {
         server_({"--http", get_host(config), config.port, kMaxConnectionCount, kSendBufferSize, kShutdownTimeout},
                 std::bind_front(&Server::handle_request, this)) {}
 
-  ~Server() { hub_.close_hub(); }
+  ~Server() {
+    hub_.close_hub();  // A page then requests the statistics.
+    if (was_page_opened_ && statistics_.has_error()) std::this_thread::sleep_for(kErrorReportDuration);
+  }
 
   [[nodiscard]] bool has_hls_player() const { return read_clock() < hls_request_time_.load() + kHlsIdleTimeout; }
   [[nodiscard]] std::string get_url() const { return server_.get_url(); }
@@ -77,6 +82,7 @@ class HttpOutput::Server {
       return path == "/stream.m3u8" ? serve_playlist() : make_media_segment_response(hub_.find_media_segment(path));
     }
     if (path == "/statistics.json") {
+      was_page_opened_ = true;
       return make_http_response("application/json", statistics_.format_json(hub_.get_program(), list_demo_seeders()));
     }
     return serve_asset(path == "/" ? "index.html" : path.substr(path.starts_with('/') ? 1 : 0));
@@ -156,6 +162,7 @@ class HttpOutput::Server {
   StreamHub hub_;
   PageStatistics statistics_;
   std::atomic<TimePoint> hls_request_time_ = kDistantPast;
+  std::atomic<bool> was_page_opened_ = false;
   HttpServer server_;
 };
 
@@ -185,5 +192,7 @@ void HttpOutput::report_skip(SegmentNumber segment, const std::string& reason) {
 void HttpOutput::update_statistics(ViewerStatistics statistics, const StreamStatus& status) {
   server_->get_statistics().update_statistics(std::move(statistics), status);
 }
+
+void HttpOutput::report_error(const std::string& error) { server_->get_statistics().set_error(error); }
 
 }  // namespace braidcast

@@ -53,6 +53,8 @@ class HttpOutput {
   // Both feed the page. Update the statistics about every 100 ms.
   void report_skip(SegmentNumber segment, const std::string& reason);
   void update_statistics(ViewerStatistics statistics, const StreamStatus& status);
+  // Tells open pages why the viewer exits. Unless `error` is empty, the destructor gives them time to read it.
+  void report_error(const std::string& error);
 
  private:
   class Server;

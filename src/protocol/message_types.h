@@ -38,6 +38,8 @@ enum class ControlType : std::uint8_t {
   kCatalog = 0x30,  // This and the next two are in catalog_messages.h.
   kLeaseRequest,
   kLeaseReply,
+  kAccessQuery = 0x38,  // This and the next are in cdn_access.h.
+  kAccessAnswer,
 };
 
 inline constexpr std::size_t kMessageHeaderSize = 1 + sizeof(StreamNumber);

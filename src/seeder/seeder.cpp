@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/assert.h"
+#include "serve/access_responder.h"
 
 namespace braidcast {
 namespace {
@@ -100,6 +101,8 @@ void Seeder::receive_host_message(TimePoint now, const Datagram& datagram) {
     publish_host_state(now);
   } else if (const auto report = authenticate_control_message<ViewerReport>(datagram.payload, control_key_)) {
     viewer_counter_.receive_report(now, datagram.source, *report);
+  } else if (has_message_type(datagram.payload, ControlType::kAccessQuery)) {
+    receive_access_query(now, datagram);
   } else if (revocations_.receive_datagram(now, datagram) && revocations_.is_current()) {
     for (const auto& replica : replicas_.get_replicas()) {
       if (replica->get_content()->is_accepting) continue;
@@ -107,6 +110,14 @@ void Seeder::receive_host_message(TimePoint now, const Datagram& datagram) {
       apply_changes(now, *replica);
     }
   }
+}
+
+void Seeder::receive_access_query(TimePoint now, const Datagram& datagram) {
+  if (!revocations_.is_current() || !server_.get_output().can_queue_handshake_reply()) return;
+  MessageBuffer buffer;
+  const Duration unix_time = now.time_since_epoch() + server_.get_unix_time_offset();
+  const ByteView answer = answer_access_query(datagram.payload, config_.key, revocations_.get_log(), unix_time, buffer);
+  if (!answer.empty()) server_.get_output().send_handshake_reply(now, datagram.source, answer);
 }
 
 void Seeder::forward_corruption_report(TimePoint now, StreamNumber stream, const ForwardedReport& report) {

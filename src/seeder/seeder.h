@@ -75,6 +75,7 @@ class Seeder : public Node {
   };
 
   void receive_host_message(TimePoint now, const Datagram& datagram);
+  void receive_access_query(TimePoint now, const Datagram& datagram);
   void advance_time(TimePoint now);
   // These three are in seeder_streams.cpp.
   Replica& add_replica(const SeederKey& key, const std::vector<Endpoint>& publishers);

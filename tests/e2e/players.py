@@ -80,6 +80,14 @@ def start_server_viewer(deployment, *arguments):
     return viewer
 
 
+def read_cdn_configuration(example_index, origin_addresses, secret, cdn_address):
+    text = re.findall(r"```nginx\n(.*?)```", (REPOSITORY / "docs" / "cdn.md").read_text(), re.DOTALL)[example_index]
+    for example, value in {"origin1:8081": origin_addresses[0], "origin2:8081": origin_addresses[1], "SECRET": secret,
+                           "listen 80": f"listen {cdn_address}", "/var/cache/braidcast": "cache"}.items():
+        text = text.replace(example, value)
+    return text
+
+
 def start_nginx(deployment, http_configuration, url):
     """Returns once `url` answers."""
     path = deployment.directory / "nginx.conf"

@@ -75,7 +75,7 @@ def fetch_url(url):
     """Returns the HTTP status and the body, or (None, "") if nothing listens."""
     try:
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=10) as response:
-            return response.status, response.read().decode()
+            return response.status, response.read().decode(errors="replace")
     except urllib.error.HTTPError as error:
         return error.code, error.read().decode()
     except (urllib.error.URLError, ConnectionError):

@@ -5,7 +5,7 @@ import socket
 import subprocess
 import urllib.request
 
-from players import start_nginx, start_server_viewer
+from players import read_cdn_configuration, start_nginx, start_server_viewer
 from processes import REPOSITORY, allocate_address, fetch_url, wait_until
 
 SECRET = "0123456789abcdef0123456789abcdef"
@@ -50,10 +50,7 @@ def test_hls_js_plays_while_one_origin_replaces_another(deployment, publisher, b
     secret_path = deployment.directory / "cdn.secret"
     secret_path.write_text(SECRET + "\n")
     first_address, second_address, cdn_address = (allocate_address() for _ in range(3))
-    configuration = re.search(r"```nginx\n(.*?)```", (REPOSITORY / "docs" / "cdn.md").read_text(), re.DOTALL)[1]
-    for example, value in {"origin1:8081": first_address, "origin2:8081": second_address, "SECRET": SECRET,
-                           "listen 80": f"listen {cdn_address}", "/var/cache/braidcast": "cache"}.items():
-        configuration = configuration.replace(example, value)
+    configuration = read_cdn_configuration(0, [first_address, second_address], SECRET, cdn_address)
 
     def start_origin(address):
         return start_server_viewer(deployment, "--cdn-origin", address, "--cdn-secret-file", secret_path)

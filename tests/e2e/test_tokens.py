@@ -2,22 +2,7 @@ import shutil
 import subprocess
 
 from processes import REPOSITORY, allocate_address, fetch_metrics, fetch_url, run_braidcast, wait_until
-
-
-def issue_token(deployment, name, *arguments):
-    path = deployment.directory / name
-    result = run_braidcast("token", "--key", get_issuer_key_path(deployment), "--output", path, *arguments)
-    assert result.returncode == 0, result.stderr
-    return path
-
-
-def get_issuer_key_path(deployment):
-    return deployment.publisher_key_path.with_name("issuer.key")
-
-
-def revoke_tokens(deployment, address, *arguments, **options):
-    return run_braidcast("revoke", "--key", get_issuer_key_path(deployment), "--seeders", address, *arguments,
-                         **options)
+from tokens import get_issuer_key_path, issue_token, revoke_tokens
 
 
 def start_pool(deployment, name):

@@ -1,6 +1,7 @@
 // Whatever a decoder accepts must encode to the same bytes, apart from the MAC, unknown extensions and padding.
 #include "fuzz/fuzz_support.h"
 #include "protocol/catalog_messages.h"
+#include "protocol/cdn_access.h"
 #include "protocol/receive_queue.h"
 #include "protocol/token_messages.h"
 #include "protocol/wire.h"
@@ -80,6 +81,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_encoding(decode_control_message<LeaseRequest>(payload), payload);
   check_encoding(decode_control_message<LeaseReply>(payload), payload);
   check_encoding(decode_control_message<CatalogMessage>(payload), payload);
+  check_encoding(decode_control_message<AccessQuery>(payload), payload);
+  check_encoding(decode_control_message<AccessAnswer>(payload), payload);
+  if (const auto credential = parse_cdn_credential(format_hex(payload)))
+    assert_invariant(format_cdn_credential(*credential) == format_hex(payload), "a credential has one text form");
   check_observer(payload);
   return 0;
 }

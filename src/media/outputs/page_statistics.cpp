@@ -26,6 +26,16 @@ void PageStatistics::record_outcome(SegmentNumber segment, const std::string& sk
   if (skip_reason.empty()) play_time_ = std::chrono::steady_clock::now();
 }
 
+void PageStatistics::set_error(const std::string& error) {
+  const std::lock_guard lock(mutex_);
+  error_ = error;
+}
+
+bool PageStatistics::has_error() const {
+  const std::lock_guard lock(mutex_);
+  return !error_.empty();
+}
+
 Duration PageStatistics::get_segment_age() const {
   return std::chrono::round<Duration>(std::chrono::steady_clock::now() - play_time_.load());
 }
@@ -33,6 +43,7 @@ Duration PageStatistics::get_segment_age() const {
 std::string PageStatistics::format_json(const Program& program, const std::vector<DemoSeeder>& demo_seeders) const {
   const std::lock_guard lock(mutex_);
   Json root{{"state", format_stream_state(status_.state)},
+            {"error", error_},
             {"suggested_live_delay_ms", status_.suggested_live_delay / 1ms},
             {"played_count", statistics_.played_count},
             {"skipped_count", statistics_.skipped_count},

@@ -14,7 +14,9 @@ class PageStatistics {
   void update_statistics(ViewerStatistics statistics, const StreamStatus& status);
   // `skip_reason` is empty for a played segment.
   void record_outcome(SegmentNumber segment, const std::string& skip_reason);
+  void set_error(const std::string& error);
 
+  [[nodiscard]] bool has_error() const;
   // The time since a segment was last played.
   [[nodiscard]] Duration get_segment_age() const;
   [[nodiscard]] std::string format_json(const Program& program, const std::vector<DemoSeeder>& demo_seeders) const;
@@ -31,6 +33,7 @@ class PageStatistics {
   mutable std::mutex mutex_;
   ViewerStatistics statistics_;
   StreamStatus status_;
+  std::string error_;  // With which the viewer has finished.
   std::atomic<std::chrono::steady_clock::time_point> play_time_;
   std::map<SegmentNumber, SegmentRecord> records_;  // The newest few.
 };

@@ -1,0 +1,77 @@
+"""The page's HLS fallback behind the nginx configuration of docs/cdn.md that checks fans' links."""
+import base64
+import re
+import types
+import urllib.parse
+
+import pytest
+
+from players import read_cdn_configuration, start_nginx, start_player, start_server_viewer
+from processes import allocate_address, fetch_url, run_braidcast, wait_until
+from tokens import issue_token, revoke_tokens
+
+SECRET = "0123456789abcdef0123456789abcdef"
+# The device's date is two days behind, and `dateOffsetMs` changes it further.
+DEVICE_SCRIPT = """
+    delete window.WebTransport;
+    window.dateOffsetMs = -2 * 86400_000;
+    const readDate = Date.now;
+    Date.now = () => readDate() + dateOffsetMs;"""
+
+
+@pytest.fixture
+def cdn(deployment, publisher):
+    secret_path, log_path = deployment.directory / "cdn.secret", deployment.directory / "cdn.log"
+    secret_path.write_text(SECRET)
+    origin_address, cdn_address = allocate_address(), allocate_address()
+    origin = start_server_viewer(deployment, "--cdn-origin", origin_address, "--cdn-secret-file", secret_path)
+    # The preferred origin is down.
+    configuration = read_cdn_configuration(1, [allocate_address(), origin_address], SECRET, cdn_address)
+    start_nginx(deployment, configuration.replace("listen", f"access_log {log_path}; listen"), f"http://{cdn_address}/")
+    origin.wait_for_events("played", 9)
+    return types.SimpleNamespace(url=f"http://{cdn_address}/stream.m3u8", log_path=log_path)
+
+
+def wait_for_denial(browser, cause):
+    wait_until(lambda: cause in browser.read_texts("#message")[0], f"a message with {cause!r}")
+    assert browser.read_texts("#state") == ["No access"]
+
+
+def test_page_plays_over_hls_only_while_its_token_is_valid(deployment, site, cdn, browser):
+    expired_token = issue_token(deployment, "expired", "--expires-in-s", 1).read_text().strip()
+    token = issue_token(deployment, "fan").read_text().strip()
+    site.write_config(allocate_address(), "--hls-url", cdn.url)  # The page reaches no seeder.
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": DEVICE_SCRIPT})
+    browser.get(f"{site.url}#{token}")
+    browser.wait_for_state("Live")
+
+    # The page renews its credential without an interruption.
+    browser.execute_script("dateOffsetMs += 400_000")
+    end_position_s = browser.read_video_property("buffered.end(0)") + 3
+    wait_until(lambda: browser.read_video_property("currentTime") > end_position_s, "media after the renewal")
+    assert browser.read_video_property("played.length") == 1
+    assert len(set(re.findall(r"\.ts\?credential=(\w+)", cdn.log_path.read_text()))) == 2
+
+    assert revoke_tokens(deployment, deployment.get_seeder_addresses(), token).returncode == 0
+    wait_for_denial(browser, "canceled")
+    log = cdn.log_path.read_text()
+    secrets = base64.urlsafe_b64decode(token.split(".")[1] + "==")[49:113]
+    assert token[-60:-40] not in log and not any(secrets[index:index + 8].hex() in log for index in range(57))
+
+    for link_token, cause in (expired_token, "expired"), (token[:-1], "opened all of it"), (token, "canceled"):
+        browser.get(f"{site.url}#{link_token}")
+        wait_for_denial(browser, cause)
+    assert '" 200 ' not in cdn.log_path.read_text()[len(log):]
+
+
+def test_other_player_needs_a_current_credential_for_the_playlist_and_its_media(deployment, cdn):
+    def make_query(*arguments):
+        result = run_braidcast("cdn-credential", "--token-file", deployment.token_path, *arguments, check=True)
+        return f"?credential={result.stdout.strip()}"
+
+    query, expired_query = make_query(), make_query("--expires-in-s", 1)
+    list_frames = start_player(deployment, ["ffmpeg", "-re", "-i", cdn.url + query])
+    wait_until(lambda: len(list_frames()) > 120, "4 s of frames")
+    media_path = re.findall(r"hls/\d+\.ts", fetch_url(cdn.url + query)[1])[-1]
+    for url in cdn.url, urllib.parse.urljoin(cdn.url, media_path):
+        assert [fetch_url(url + each)[0] for each in (query, "", expired_query, query[:-2])] == [200, 401, 401, 401]
