@@ -84,7 +84,7 @@ int run_publish_command(const PublishOptions& options) {
   config.saved_discontinuity_count = static_cast<std::uint32_t>(discontinuity_file.load_epoch());
   config.save_discontinuity_count = std::bind_front(&EpochFile::save_epoch, &discontinuity_file);
   config.saved_end_segment = EpochFile(state_directory, public_key, "end-segment").load_epoch();
-  CommitFile checkpoint_file(state_directory, public_key, "checkpoint");
+  CommitFile checkpoint_file(state_directory, public_key, "checkpoint", derive_signer(config.key).get_stream());
   for (const Commit& commit : checkpoint_file.load_commits()) config.checkpoint = commit;
   config.save_checkpoint = [&](const Commit& commit) { checkpoint_file.save_commits({&commit, 1}); };
   const RoleConfig role = make_server_role_config(options.server);

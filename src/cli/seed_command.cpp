@@ -37,7 +37,7 @@ int run_seed_command(const SeedOptions& options) {
   config.revocation_storage = &revocations;
   CommitFile final_commit_file(select_state_directory(options.state_directory, options.server.key_path),
                                config.key.publisher_public_key, "final-commits");
-  config.final_commit_storage = {final_commit_file.load_commits(),
+  config.final_commit_storage = {final_commit_file.load_commits(/*includes_other_streams=*/true),
                                  std::bind_front(&CommitFile::save_commits, &final_commit_file)};
   SeederAddressNames names{.publishers = options.publishers, .peers = options.peers};
   if (!options.advertised_address.empty()) {

@@ -22,7 +22,7 @@ struct SeederConfig {
   Duration unix_time_offset{};  // Unix time minus the node's time.
   SignatureCache* signature_cache = nullptr;
   RevocationStorage* revocation_storage = nullptr;
-  FinalCommitStorage final_commit_storage;
+  FinalCommitStorage final_commit_storage;  // Of all streams. Its commits need not be verified.
   SiteId site = kDefaultSite;
   PoolTag pool_tag = 0;         // For a driver that knows the host names. With 0, it derives from the endpoints.
   std::vector<Endpoint> peers;  // From which it learns of the named streams. It may be among them.
@@ -77,8 +77,10 @@ class Seeder : public Node {
   void receive_host_message(TimePoint now, const Datagram& datagram);
   void receive_access_query(TimePoint now, const Datagram& datagram);
   void advance_time(TimePoint now);
-  // These three are in seeder_streams.cpp.
+  // These four are in seeder_streams.cpp.
   Replica& add_replica(const SeederKey& key, const std::vector<Endpoint>& publishers);
+  // The part of the process's storage that belongs to the stream of `key`.
+  FinalCommitStorage make_final_commit_storage(const SeederKey& key);
   // Starts and stops replicas until they match the catalog.
   void apply_catalog(TimePoint now);
   void update_catalog(TimePoint now);

@@ -1,9 +1,16 @@
 // The part of Seeder that starts and stops replicas.
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "seeder/seeder.h"
 
 namespace braidcast {
+namespace {
+
+constexpr std::ptrdiff_t kMaxSavedCommitCount = 1024;  // Of all streams.
+
+}  // namespace
 
 Replica& Seeder::add_replica(const SeederKey& key, const std::vector<Endpoint>& publishers) {
   const bool is_default = key.stream == kDefaultStream;
@@ -16,10 +23,25 @@ Replica& Seeder::add_replica(const SeederKey& key, const std::vector<Endpoint>& 
       .advertised_endpoint = config_.advertised_endpoint,
       .upload_cap = config_.upload_cap,
       .signature_cache = config_.signature_cache,
-      .final_commit_storage = is_default ? config_.final_commit_storage : FinalCommitStorage{},
+      .final_commit_storage = make_final_commit_storage(key),
       .site = config_.site,
       .pool_tag = config_.pool_tag};
   return replicas_.add_replica(std::make_unique<Replica>(config, server_, prober_, capped_output_));
+}
+
+FinalCommitStorage Seeder::make_final_commit_storage(const SeederKey& key) {
+  FinalCommitStorage storage;
+  const Verifier verifier = make_verifier(key, config_.signature_cache);
+  std::ranges::copy_if(config_.final_commit_storage.saved_commits, std::back_inserter(storage.saved_commits),
+                       [&](const Commit& commit) { return verify_record(commit, verifier); });
+  storage.save_commits = [this, stream = key.stream](std::span<const Commit> commits) {
+    auto& [all_commits, save_commits] = config_.final_commit_storage;
+    std::erase_if(all_commits, [&](const Commit& commit) { return commit.descriptor.stream == stream; });
+    all_commits.insert(all_commits.end(), commits.begin(), commits.end());
+    all_commits.erase(all_commits.begin(), all_commits.end() - std::min(std::ssize(all_commits), kMaxSavedCommitCount));
+    if (save_commits) save_commits(all_commits);
+  };
+  return storage;
 }
 
 void Seeder::apply_catalog(TimePoint now) {

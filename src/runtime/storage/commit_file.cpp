@@ -15,24 +15,25 @@ namespace {
 constexpr std::string_view kFormat = "braidcast-commits-4";
 constexpr int kMaxLineSize = 4096;
 
-std::optional<Commit> parse_commit(const std::string& line, const Verifier& verifier) {
+std::optional<Commit> parse_commit(const std::string& line, const Verifier& verifier, bool includes_other_streams) {
   std::string bytes;
   if (!absl::Base64Unescape(line, &bytes)) return std::nullopt;
   WireReader reader(view_bytes(bytes));
   const Commit commit = reader.read_commit();
-  return reader.is_complete() && verify_record(commit, verifier) ? std::optional(commit) : std::nullopt;
+  const bool is_exempt = includes_other_streams && commit.descriptor.stream != verifier.get_stream();
+  return reader.is_complete() && (is_exempt || verify_record(commit, verifier)) ? std::optional(commit) : std::nullopt;
 }
 
 }  // namespace
 
-std::vector<Commit> CommitFile::load_commits() const {
+std::vector<Commit> CommitFile::load_commits(bool includes_other_streams) const {
   std::ifstream stream(file_.get_path());
   if (!stream.is_open() && errno == ENOENT) return {};
   std::vector<Commit> commits;
   std::string line;
   bool is_intact = stream >> std::setw(kMaxLineSize) >> line && line.ends_with(kFormat);
   while (stream >> std::setw(kMaxLineSize) >> line) {
-    const std::optional<Commit> commit = parse_commit(line, verifier_);
+    const std::optional<Commit> commit = parse_commit(line, verifier_, includes_other_streams);
     if (commit) commits.push_back(*commit);
     is_intact &= commit.has_value();
   }

@@ -125,6 +125,31 @@ TEST_F(NamedStreamTest, StreamSurvivesARollingRestartAndThenARestartOfAllSeeders
   EXPECT_EQ(get_viewer(0).skipped_count, 0);
 }
 
+TEST_F(NamedStreamTest, SeederKeepsTheFinalCommitsOfAllStreamsAcrossARestart) {
+  std::vector<Commit> saved_commits;
+  const auto save_commits = [&](std::span<const Commit> commits) {
+    saved_commits.assign(commits.begin(), commits.end());
+  };
+  for (const char* name : {"league/a", "league/b", "league/a"}) {
+    start_seeder(4, {.final_commit_storage = {saved_commits, save_commits}, .peers = {make_endpoint(1)}});
+    publish_stream(0, 'a', make_stream_key(name));
+    advance_time(5s);
+    end_input(kPublisherPort);
+    advance_time(5s);
+  }
+  EXPECT_THAT(saved_commits, SizeIs(3));
+}
+
+TEST_F(NamedStreamTest, CatalogDoesNotFollowASeederIntoAnotherPool) {
+  publish_stream(0, 'a', make_stream_key("league/a"));
+  advance_time(3s);
+  for (const int port : {4, 50}) seeders_[port] = &start_seeder(port, {.peers = {make_endpoint(50)}});
+  publish_stream(1, 'b', make_stream_key("league/b"));
+  advance_time(10s);
+  EXPECT_THAT(list_streams(3), SizeIs(2));
+  EXPECT_THAT(list_streams(50), SizeIs(0));
+}
+
 TEST_F(NamedStreamTest, ReplicasStopWhenTheLastLeaseExpires) {
   publish_stream(0, 'a', make_stream_key("league/a"));
   advance_time(3s);

@@ -23,5 +23,20 @@ TEST(CommitFileTest, LoadsOnlyIntactSignedCommits) {
   remove_all(directory);
 }
 
+TEST(CommitFileTest, LoadsTheCommitsOfANamedStream) {
+  const std::filesystem::path directory = testing::TempDir() + "named_commit_file_" + std::to_string(getpid());
+  const Signer signer = derive_signer(issue_stream_key(sample::kPublisherKey, {.name = "league/a"}));
+  Commit commit = sample::seal_segment(sample::generate_media(10)).commit;
+  commit.descriptor.stream = signer.get_stream();
+  sign_record(commit, signer);
+  const PublicKey& key = signer.get_public_key();
+  CommitFile(directory, key, "checkpoint").save_commits(std::array{commit});
+  EXPECT_THAT(CommitFile(directory, key, "checkpoint", signer.get_stream()).load_commits(),
+              testing::ElementsAre(commit));
+  EXPECT_THAT(CommitFile(directory, key, "checkpoint").load_commits(), testing::IsEmpty());
+  EXPECT_THAT(CommitFile(directory, key, "checkpoint").load_commits(true), testing::ElementsAre(commit));
+  remove_all(directory);
+}
+
 }  // namespace
 }  // namespace braidcast
