@@ -19,7 +19,10 @@ The port keeps a digest of each packet that it has passed on. A new sender is ma
 The price is up to 12 s of a looping slate, or of a restarted file, at each reconnection. It is reported.
 
 One packet with a timestamp is too little for a match: a restarted ffmpeg repeats its tables and the start of its first frame whatever the content, and two encoders can share
-audio. Three in sequence decide. The comparison goes on for 12 s, because a copy may begin before the first sender did.
+audio. Three in sequence decide. The comparison goes on for 12 s.
+
+A copy that begins within an outage of the first sender, or before its start, matches nothing at first. Two of 10,000 random broadcasts played such older media
+out of order, so the history now keeps the timestamps around each outage, and a sender between them waits.
 
 ## Gaps: `BreakMeter`
 
@@ -40,7 +43,8 @@ All streams of a program share a time base, so `Timeline` keeps one position and
 | A gap that ends between frames can be dated from the last frame. | The segmenter releases 750 ms at once there, so estimates were 0.76 s high and minimums false. Each frame now has a `StreamPoint` that the other streams move. |
 
 The last two were found only by `InputContinuityTest`, which sends ffmpeg's clips with loops, still pictures, restarts, outages, reconnections and late copies, and compares
-each break with the true source offset.
+each break with the true source offset. A real RTMP reconnection found one more: audio that was ahead of the last frame moved that point to the
+end of the silence, and 3.6 s were estimated as 0.
 
 ## A timestamp jump on a pipe
 

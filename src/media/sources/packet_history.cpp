@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "media/ts/stream_parser.h"
 #include "protocol/continuity.h"
 
 namespace braidcast {
@@ -18,14 +19,16 @@ constexpr Duration kMinLoopPeriod = 100ms;
 void PacketHistory::append_run(const PacketRun& run, TimePoint sender_start_time) {
   const TimePoint time = entries_.empty() ? run.ingest_time : std::max(run.ingest_time, entries_.back().time);
   visit_packets(run.packets, [&](TsPacket packet) {
-    Entry entry{hash_packet(packet), time, false,
-                time - kDatingTolerance < sender_start_time && sender_start_time != kNever};
+    Entry entry{hash_packet(packet), time, false, false};
     if (packet.has_presentation_timestamp()) {
       std::vector<PacketIndex>& indexes = marker_indexes_[entry.digest];
       entry.is_marker = indexes.empty() || time - find_entry(indexes.back())->time >= kMinLoopPeriod;
       if (entry.is_marker && !indexes.empty()) recurrence_time_ = time;
       if (entry.is_marker) indexes.push_back(get_end_index());
     }
+    if (const std::optional<std::uint64_t> timestamp = parse_decoding_timestamp(packet))
+      record_timestamp(time, *timestamp);
+    entry.is_near_sender_start = time - kDatingTolerance < std::min(sender_start_time, rewind_time_);
     entries_.push_back(entry);
   });
   if (media_detector_.read_packets(run.packets)) {
@@ -34,6 +37,7 @@ void PacketHistory::append_run(const PacketRun& run, TimePoint sender_start_time
     media_end_index_ = get_end_index();
   }
   while (!entries_.empty() && time - entries_.front().time > kEntryLifetime) remove_first_entry();
+  while (!outages_.empty() && time - outages_.front().end_time > kEntryLifetime) outages_.pop_front();
 }
 
 std::vector<PacketIndex> PacketHistory::find_markers(std::size_t digest, TimePoint time) const {
@@ -55,6 +59,19 @@ std::optional<Duration> PacketHistory::measure_lag(const PacketRun& run) const {
   return lag;
 }
 
+std::optional<TimePoint> PacketHistory::find_outage_end(TsPacket packet, TimePoint time) const {
+  const std::optional<std::uint64_t> timestamp = parse_decoding_timestamp(packet);
+  if (!timestamp) return std::nullopt;
+  for (const Outage& outage : outages_) {
+    const TimePoint end_time =
+        time + std::chrono::round<Duration>(subtract_timestamps(outage.last_timestamp, *timestamp));
+    if (subtract_timestamps(*timestamp, outage.first_timestamp) > 0s && end_time > time &&
+        end_time - outage.end_time <= kMaxLag)
+      return end_time;
+  }
+  return std::nullopt;
+}
+
 const PacketHistory::Entry* PacketHistory::find_entry(PacketIndex index) const {
   return index >= first_index_ && index < get_end_index() ? &entries_[index - first_index_] : nullptr;
 }
@@ -62,6 +79,21 @@ const PacketHistory::Entry* PacketHistory::find_entry(PacketIndex index) const {
 PacketIndex PacketHistory::get_resume_index() const {
   const bool has_filler = !entries_.empty() && entries_.back().time > media_time_ + FillerGate::kOpenDuration;
   return has_filler ? media_end_index_ : get_end_index();
+}
+
+void PacketHistory::record_timestamp(TimePoint time, std::uint64_t timestamp) {
+  if (!last_timestamp_) {
+    // The first timestamps of another run of the encoder may be slightly lower.
+    const auto subtract_duration = [&](Duration duration) {
+      return timestamp - std::chrono::round<Ticks>(duration).count();
+    };
+    outages_.push_back({subtract_duration(kMaxLag), subtract_duration(kDatingTolerance), time - kDatingTolerance});
+  } else if (time - last_timestamp_time_ > FillerGate::kOpenDuration) {
+    outages_.push_back({*last_timestamp_, timestamp, time});
+  }
+  if (!last_timestamp_ || subtract_timestamps(*last_timestamp_, timestamp) > kMaxSkew) rewind_time_ = time;
+  last_timestamp_ = timestamp;
+  last_timestamp_time_ = time;
 }
 
 void PacketHistory::remove_first_entry() {

@@ -25,7 +25,7 @@ class PacketHistory {
     std::size_t digest = 0;
     TimePoint time{};
     bool is_marker = false;
-    bool is_near_sender_start = false;
+    bool is_near_sender_start = false;  // At which the timestamps also began.
   };
 
   // `sender_start_time` is that of the first media of the sender of `run`.
@@ -36,6 +36,9 @@ class PacketHistory {
   // Returns the lag of the sender of `run`, if the history has its media exactly once and covers every possible lag
   // without an interruption. Requires that `run` is kMaxLead old.
   [[nodiscard]] std::optional<Duration> measure_lag(const PacketRun& run) const;
+  // If `packet` has a timestamp that the history has missed, and may be from a late copy, returns when that copy
+  // reaches the history.
+  [[nodiscard]] std::optional<TimePoint> find_outage_end(TsPacket packet, TimePoint time) const;
   // Null if it has expired.
   [[nodiscard]] const Entry* find_entry(PacketIndex index) const;
   [[nodiscard]] PacketIndex get_end_index() const { return first_index_ + std::ssize(entries_); }
@@ -46,11 +49,23 @@ class PacketHistory {
   [[nodiscard]] bool has_loop() const { return !entries_.empty() && recurrence_time_ >= entries_.front().time; }
 
  private:
+  // Also the time before the first packet.
+  struct Outage {
+    std::uint64_t first_timestamp = 0;
+    std::uint64_t last_timestamp = 0;
+    TimePoint end_time{};
+  };
+
+  void record_timestamp(TimePoint time, std::uint64_t timestamp);
   void remove_first_entry();
 
   std::deque<Entry> entries_;
   PacketIndex first_index_ = 0;
   std::unordered_map<std::size_t, std::vector<PacketIndex>> marker_indexes_;  // By digest, in ascending order.
+  std::deque<Outage> outages_;
+  std::optional<std::uint64_t> last_timestamp_;
+  TimePoint last_timestamp_time_{};
+  TimePoint rewind_time_ = kDistantPast;  // Or that of the first timestamp.
   MediaDetector media_detector_;
   PacketIndex media_end_index_ = 0;
   TimePoint media_time_ = kDistantPast;

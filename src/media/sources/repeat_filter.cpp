@@ -39,6 +39,8 @@ void RepeatFilter::change_sender(TimePoint start_time, const SenderLock& lock) {
   // Senders that had media at the same time are not one that restarted or changed its address.
   continuity_ = start_time < previous_end_time_ ? Continuity::kBroken : Continuity::kNewSender;
   if (previous_end_time_ != kDistantPast) change_.emplace();
+  // Without a match, a loop appears to continue only after whole iterations.
+  if (history_.has_loop() && start_time > previous_end_time_ + kMaxCopyLag) change_ = {start_time - previous_end_time_};
   if (lock.next_index && *lock.next_index < resume_index_) matches_.push_back({*lock.next_index, 0, true});
 }
 
@@ -71,6 +73,10 @@ TimePoint RepeatFilter::get_hold_time() const {
 
 bool RepeatFilter::read_packet(TimePoint time, TsPacket packet) {
   update_matches(time, packet);
+  if (state_ == State::kSearching && matches_.empty() && time >= previous_end_time_) {
+    if (const std::optional<TimePoint> end_time = history_.find_outage_end(packet, time))
+      min_new_time_ = std::max(min_new_time_, *end_time + kMaxHoldDuration);
+  }
   const auto is_decisive = [&](const Match& match) {
     return match.is_locked || match.marker_count >= kDecisiveMarkerCount ||
            (match.next_index == resume_index_ && match.marker_count == held_marker_count_);

@@ -1,6 +1,7 @@
 #include "media/ts/break_meter.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/continuity.h"
 
@@ -22,10 +23,10 @@ void BreakMeter::add_step(const StreamPoint& earlier, const StreamPoint& later) 
   const Duration arrival_step = later.arrival_time - earlier.arrival_time;
   const bool is_rewind = step < -kDatingTolerance;
   const bool is_jump = is_rewind || !has_same_time_base({arrival_step, step});
-  const bool lacks_iterations = has_rewound_ && arrival_step - step > monotonic_duration_ + kDatingTolerance;
+  const bool is_accounted = std::exchange(is_step_accounted_, false);
   if (earlier.arrival_time < sender_change_time_) {
     backlog_ = {};
-  } else if (step >= 0s && !is_jump && !lacks_iterations) {
+  } else if (step >= 0s && !is_jump && !is_accounted) {
     backlog_ = std::max<Duration>(backlog_ + arrival_step - step, 0s);
   }
   monotonic_duration_ = is_jump ? 0s : monotonic_duration_ + step;
@@ -40,11 +41,12 @@ bool BreakMeter::has_same_time_base(const BreakIntervals& intervals, Duration ma
 InputBreak BreakMeter::measure_break(const PendingBreak& pending, const BreakIntervals& intervals, bool lacks_media) {
   const std::optional<SenderChange>& change = pending.sender_change;
   InputBreak event = measure_loss(intervals, change.has_value());
-  if (pending.kind != InputBreak::Kind::kLoss) {
+  if (pending.kind != InputBreak::Kind::kLoss && !(change && lacks_media)) {
     const Duration estimate = lacks_media ? event.duration : change.value_or(SenderChange{}).omitted_duration;
     const Duration max_lead = change && has_rewound_ ? max_sender_lag_ : 0s;
     event = {pending.kind, 0s, estimate, std::max(estimate, pending.silence) + max_lead + kDatingTolerance};
   }
+  is_step_accounted_ = event.duration == intervals.by_arrival;
   if (change) {
     max_sender_lag_ = std::min(max_sender_lag_ + std::max(pending.silence, intervals.by_arrival), kMaxCopyLag);
     sender_change_time_ = pending.sender_change_time;

@@ -50,6 +50,7 @@ class BreakMeter {
   Duration max_sender_lag_{};      // Behind the earliest sender so far.
   Duration monotonic_duration_{};  // Since the timestamps last jumped. No loop has a shorter period.
   bool has_rewound_ = false;
+  bool is_step_accounted_ = false;  // The time of the next step has been reported as missing, so it is no backlog.
   TimePoint sender_change_time_ = kDistantPast;
 };
 

@@ -23,9 +23,10 @@ constexpr Duration kMaxSoleFrameDuration = 1s;
 }  // namespace
 
 void IngestedFrame::record_progress(TimePoint now, const StreamProgress& progress) {
+  if (progress.duration <= max_progress) return;
+  max_progress = progress.duration;
   // Streams that arrive together with the frames may merely be ahead of them.
-  if (now - ingest_time > std::min(duration * 3 / 2, kMaxAssumedFrameDuration) &&
-      frame.position + progress.duration > point.position)
+  if (now - ingest_time > std::min(duration * 3 / 2, kMaxAssumedFrameDuration))
     point = {now, frame.position + progress.duration, progress.timestamp};
 }
 
@@ -133,14 +134,12 @@ void SegmentWriter::report_break(TimePoint ingest_time, const std::optional<Inge
   const bool is_loss = pending.kind == InputBreak::Kind::kLoss;
   if (next && (is_loss || (last_frame_ && next->point != last_frame_->point))) {
     const bool starts_frame = ingest_time <= next->ingest_time;
-    // The tables before the first frame of a substitute stream are followed by earlier media of that stream.
-    const bool has_earlier_media = next->is_video_paused && last_frame_ && !last_frame_->is_video_paused;
-    const Duration offset = starts_frame && !has_earlier_media ? next->frame.position - next->point.position
-                                                               : ingest_time - next->point.arrival_time;
+    const Duration offset = starts_frame && !next->has_earlier_media ? next->frame.position - next->point.position
+                                                                     : ingest_time - next->point.arrival_time;
     if (last_frame_) {
       intervals =
           measure_intervals(last_frame_->point, next->point, offset - (start_position_ - last_frame_->point.position));
-      lacks_media = starts_frame && is_restart(next->frame, intervals);
+      lacks_media = is_restart(starts_frame ? &next->frame : nullptr, intervals);
       // One sender may lengthen a frame, but not at the moment at which another takes over.
       lacks_media |= pending.sender_change &&
                      intervals.by_timestamps > std::max(last_frame_->duration, kMaxAssumedFrameDuration / 2);
@@ -154,9 +153,11 @@ void SegmentWriter::report_break(TimePoint ingest_time, const std::optional<Inge
 }
 
 // Timestamps and counters that both continue show a pause of one encoder.
-bool SegmentWriter::is_restart(const Frame& frame, const BreakIntervals& intervals) const {
-  if (!meter_.has_same_time_base(intervals)) return frame.is_discontinuity && intervals.by_arrival > kSpliceTolerance;
-  return frame.is_discontinuity && frame.follows_counter_jump && intervals.by_timestamps > kSpliceTolerance;
+bool SegmentWriter::is_restart(const Frame* frame, const BreakIntervals& intervals) const {
+  if (!meter_.has_same_time_base(intervals))
+    return (frame == nullptr || frame->is_discontinuity) && intervals.by_arrival > kSpliceTolerance;
+  return frame != nullptr && frame->is_discontinuity && frame->follows_counter_jump &&
+         intervals.by_timestamps > kSpliceTolerance;
 }
 
 void SegmentWriter::finish_segment_at(Duration end_position) {

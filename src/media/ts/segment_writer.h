@@ -15,6 +15,8 @@ struct IngestedFrame {
   Duration duration{};             // An estimate, since the next frame has not arrived.
   bool is_video_paused = false;    // It is from the substitute for a video stream that has had frames.
   bool has_other_streams = false;  // It is a picture, and its program has further streams.
+  bool has_earlier_media = false;  // Other streams have advanced between its tables and itself.
+  Duration max_progress{};
 
   void record_progress(TimePoint now, const StreamProgress& progress);
 };
@@ -59,8 +61,8 @@ class SegmentWriter {
   // Ends the open segment if a silence precedes the media at `ingest_time`.
   void record_media(TimePoint ingest_time);
   void report_break(TimePoint ingest_time, const std::optional<IngestedFrame>& next);
-  // Whether the encoder has restarted before `frame`, and omitted media.
-  [[nodiscard]] bool is_restart(const Frame& frame, const BreakIntervals& intervals) const;
+  // Whether the encoder has restarted and omitted media. `frame` is null if another stream resumes first.
+  [[nodiscard]] bool is_restart(const Frame* frame, const BreakIntervals& intervals) const;
   void finish_segment_at(Duration end_position);
 
   bool is_live_;

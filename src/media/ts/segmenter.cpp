@@ -34,8 +34,13 @@ void Segmenter::append_packets(TimePoint now, ByteView packets, Continuity conti
   const Duration silence = packets.empty() ? 0s : now - std::exchange(arrival_time_, now);
   if (silence > kMaxPacketInterval && incomplete_frame_time_) incomplete_frame_time_ = now;
   if (silence > kMaxPacketInterval && candidate_ && !candidate_->has_frame_start) {
-    candidate_->ingest_time = now;
-    if (candidate_->offset == 0) hold_time_ = now;
+    if (last_frame_ && last_frame_->point.arrival_time > candidate_->ingest_time && !incomplete_frame_time_) {
+      candidate_.reset();  // It has media from before the stall.
+      release_packets();
+    } else {
+      candidate_->ingest_time = now;
+      if (candidate_->offset == 0) hold_time_ = now;
+    }
   }
   visit_packets(packets, [&](TsPacket packet) { append_packet(now, packet); });
   if (!packets.empty()) monitor_.observe_arrival(now, parser_.get_tables());
@@ -131,9 +136,11 @@ void Segmenter::assign_frame(TimePoint now, Frame frame) {
   const Program& program = parser_.get_tables().get_program();
   const std::uint16_t pid = program.boundary_stream.pid;
   const bool has_new_pid = last_frame_ && last_frame_->pid != pid;
+  const bool has_earlier_media = can_cut && last_frame_ && last_frame_->point.arrival_time > hold_time_;
   last_frame_ = IngestedFrame{
       frame,          pid, can_cut ? hold_time_ : now, {now, frame.position, frame.program_timestamp}, duration,
       is_video_paused};
+  last_frame_->has_earlier_media = has_earlier_media;
   last_frame_->has_other_streams = program.boundary_stream.is_video() && program.streams.size() > 1;
 
   const bool is_entry_point = frame.is_keyframe || monitor_.lacks_keyframes();

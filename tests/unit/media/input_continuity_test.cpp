@@ -48,6 +48,7 @@ struct Broadcast {
   Bytes bytes;
   std::vector<Duration> packet_times;
   Duration duration{};
+  Duration loop_start_time = Duration::max();
   Duration loop_period{};
   bool has_loop = false;
   bool has_restart = false;
@@ -57,10 +58,14 @@ struct Broadcast {
     for (const Duration time : clip.packet_times) packet_times.push_back(duration + time);
     duration += clip.duration;
   }
-  // The time between the media before `end_offset` and that at `next_offset`.
-  [[nodiscard]] Duration measure_loss(std::size_t end_offset, std::size_t next_offset) const {
-    const Duration last_time = packet_times.at(end_offset / kTsPacketSize - 1);
-    return std::max<Duration>(packet_times.at(next_offset / kTsPacketSize) - last_time - kFrameInterval / 2, 0s);
+  // The time without media from `end_offset` to the end of the next segment, whose first packets may precede a restart.
+  [[nodiscard]] Duration measure_loss(std::size_t end_offset, std::size_t next_offset, std::size_t next_size) const {
+    const auto times = std::span(packet_times).subspan(next_offset / kTsPacketSize, next_size / kTsPacketSize);
+    Duration loss = times.front() - packet_times.at(end_offset / kTsPacketSize - 1) - kFrameInterval / 2;
+    for (std::size_t index = 1; index < times.size(); ++index) {
+      if (const Duration step = times[index] - times[index - 1]; step > kMaxEstimateError) loss += step;
+    }
+    return std::max<Duration>(loss, 0s);
   }
   [[nodiscard]] std::size_t find_packet(Duration time) const {
     return std::ranges::lower_bound(packet_times, time) - packet_times.begin();
@@ -81,7 +86,10 @@ Broadcast draw_broadcast(Random& random) {
   }
   broadcast.has_loop = random.draw_bernoulli(0.5);
   const Clip& clip = broadcast.has_loop ? kSlates[random.draw_index(5)] : kMatches[random.draw_index(2)];
-  if (broadcast.has_loop) broadcast.loop_period = clip.duration;
+  if (broadcast.has_loop) {
+    broadcast.loop_start_time = broadcast.duration;
+    broadcast.loop_period = clip.duration;
+  }
   while (broadcast.duration < kBroadcastDuration) broadcast.append_clip(clip);
   return broadcast;
 }
@@ -167,17 +175,16 @@ void check_break(const Broadcast& broadcast, const Delivery& delivery, const Inp
   EXPECT_GE(event.max_duration, loss);
   // Where the timestamps do not continue, nothing tells a late copy from a reconnection.
   const bool is_ambiguous = broadcast.has_loop || broadcast.has_restart;
-  // Until a loop has repeated, its next iteration equals a late copy of a feed that does not loop.
-  const bool has_unseen_loop =
-      event.kind == InputBreak::Kind::kOverlap && run_duration < broadcast.loop_period + kMaxEstimateError;
-  if (!(is_ambiguous && delivery.lag > 0s) && !has_unseen_loop) {
+  // Until a loop has repeated, a later iteration equals a late copy, or a stall, of a feed that does not loop.
+  const bool has_unseen_loop = broadcast.has_loop && run_duration < broadcast.loop_period + kMaxEstimateError;
+  if (!(is_ambiguous && delivery.lag > 0s) && !(has_unseen_loop && event.kind == InputBreak::Kind::kOverlap)) {
     EXPECT_LE(abs(event.duration - loss), kMaxEstimateError);
   }
   const bool has_unknown_lag = !delivery.has_one_sender() && is_ambiguous;
   const Duration max_error =
       kDatingTolerance + 2 * kMaxEstimateError + (has_unknown_lag ? kMaxCopyLead + kMaxCopyLag : 0s);
   EXPECT_LE(event.max_duration - std::max(loss + delivery.lag, silence), max_error);
-  if (event.kind == InputBreak::Kind::kLoss) {
+  if (event.kind == InputBreak::Kind::kLoss && !has_unseen_loop) {
     EXPECT_LE(loss - event.min_duration, max_error);
   }
 }
@@ -208,16 +215,17 @@ void check_broadcast(std::uint64_t seed) {
     }
     ASSERT_TRUE(offset) << "a segment is no range of the source";
     ASSERT_GE(offset.value(), end_offset) << "media is repeated";
-    const Duration loss = index == 0 ? 0s : broadcast.measure_loss(end_offset, *offset);
+    const Duration loss = index == 0 ? 0s : broadcast.measure_loss(end_offset, *offset, media.size());
     if (event != recorder.breaks.end()) {
       check_break(broadcast, delivery, event->second, loss, segment.ingest_time - end_time,
                   std::exchange(run_duration, {}));
     } else {
       ASSERT_TRUE(*offset == end_offset && loss <= kMaxEstimateError) << loss / 1ms << " ms are not reported";
     }
-    run_duration += segment.duration;
     end_time = segment.ingest_time + segment.duration;
     end_offset = *offset + media.size();
+    const Duration loop_time = broadcast.packet_times[end_offset / kTsPacketSize - 1] - broadcast.loop_start_time;
+    run_duration = std::min(run_duration + segment.duration, loop_time >= 0s ? loop_time : Duration::max());
   }
   EXPECT_GE(broadcast.packet_times.at(end_offset / kTsPacketSize - 1), kBroadcastDuration - kMaxEstimateError);
 }

@@ -454,9 +454,20 @@ TEST_F(FeedCopyTest, CopyThatBeginsBeforeTheFirstSenderDidRepeatsNothing) {
   datagrams.erase(find_datagram(4s), datagrams.end());
   datagrams.erase(datagrams.begin(), find_datagram(2s));
   add_copy(clip, 0s, 4100ms);
-  const SegmentRecorder recorder = ingest_datagrams(datagrams);
-  EXPECT_EQ(recorder.join_media().size(), join_datagrams(clip).size());
-  EXPECT_EQ(recorder.breaks.size(), 2);
+  expect_reported_omission(join_datagrams({std::ranges::find(clip, 2s, &TimedDatagram::time), clip.end()}), 4100ms);
+}
+
+TEST_F(FeedCopyTest, CopyThatBeginsWithinAnOutageOfTheFirstSenderPlaysNoOlderMedia) {
+  encode_until(12s);
+  Datagrams clip = datagrams;
+  datagrams.erase(find_datagram(2s), find_datagram(6s));
+  const Bytes expected = join_datagrams(datagrams);
+  datagrams = clip;
+  add_rtp_headers(datagrams);
+  datagrams.erase(find_datagram(8s), datagrams.end());
+  datagrams.erase(find_datagram(2s), find_datagram(6s));
+  add_copy(clip, 3s, 5100ms);
+  EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == expected);
 }
 
 TEST_F(FeedCopyTest, CopyWithAMeasuredLagContinuesWithoutABreak) {
@@ -897,7 +908,8 @@ TEST_F(UndetectableFaultTest, LossOfEarlyAudioEqualsAnIntactStreamUntilAfterTheC
   const auto encode_stream = [&](bool has_early_audio) {
     for (const int audio_time_ms : {560, 920, 1280, 1640, 2000, 2360, 2720, 2920, 3120, 3320}) {
       encode_until(audio_time_ms * 1ms);
-      if (has_early_audio || audio_time_ms != 2920) send_packets(builder.build_pes(builder.audio_pid, time + clock_offset, Bytes(300)));
+      if (has_early_audio || audio_time_ms != 2920)
+        send_packets(builder.build_pes(builder.audio_pid, time + clock_offset, Bytes(300)));
     }
     encode_until(5s);
   };

@@ -312,5 +312,25 @@ TEST(VideoPauseTest, EncoderRestartDuringAPauseIsReported) {
   EXPECT_THAT(collect_gaps(4s), testing::ElementsAre(7s));
 }
 
+TEST(VideoPauseTest, EncoderRestartThatBeginsWithAudioIsReported) {
+  std::vector<PacketRun> runs;
+  Clip{.duration = 9s}.append_runs(runs);
+  StreamBuilder builder;
+  runs.push_back({TimePoint{16s}, builder.build_pes(builder.audio_pid, 99'960ms, Bytes(200))});
+  Clip{.start_time = 16'040ms}.append_runs(runs);
+  const std::vector<Duration> gaps = cut_runs(runs).gaps;
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_NEAR(to_seconds(gaps[0]), 7, 0.1);
+}
+
+TEST(VideoPauseTest, EncoderRestartAfterAudioThatWasAheadIsReported) {
+  std::vector<PacketRun> runs;
+  Clip{.duration = 9s}.append_runs(runs);
+  append_bytes(runs.back().packets, StreamBuilder().build_pes(StreamBuilder().audio_pid, 109s, Bytes(200)));
+  runs.push_back({TimePoint{16s}, StreamBuilder().build_tables()});
+  Clip{.start_time = 16s}.append_runs(runs);
+  EXPECT_THAT(cut_runs(runs).gaps, testing::ElementsAre(7s));
+}
+
 }  // namespace
 }  // namespace braidcast
