@@ -111,7 +111,7 @@ CommandRunner configure_publish_command(CLI::App& parser) {
   add_state_directory_option(parser, options->state_directory);
   parser
       .add_option("--input", options->input_location,
-                  "MPEG-TS source: a file, - for standard input, or a udp://, rtp:// or srt:// URL")
+                  "MPEG-TS file, - for standard input, or a udp://, rtp://, srt:// or rtmp:// URL")
       ->required()
       ->type_name("INPUT");
   parser.add_flag("--standby", options->is_standby,

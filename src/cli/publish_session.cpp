@@ -1,5 +1,7 @@
 #include "cli/publish_session.h"
 
+#include <cmath>
+
 #include "runtime/address/interface_addresses.h"
 #include "runtime/monitoring/role_metrics.h"
 
@@ -35,6 +37,17 @@ Junction select_junction(InputBreak::Kind kind) {
 NodeHostConfig enable_timestamps(NodeHostConfig config) {
   config.socket.uses_timestamps = true;
   return config;
+}
+
+void add_srt_metrics(const SrtStatistics& statistics, MonitorSnapshot& snapshot) {
+  snapshot.add_metric("publisher_srt_received_packets_total", statistics.received_count, "SRT packets received");
+  snapshot.add_metric("publisher_srt_lost_packets_total", statistics.lost_count, "SRT packets lost, before repair");
+  snapshot.add_metric("publisher_srt_retransmitted_packets_total", statistics.retransmitted_count,
+                      "SRT retransmissions received");
+  snapshot.add_metric("publisher_srt_dropped_packets_total", statistics.dropped_count,
+                      "SRT packets not repaired in time");
+  snapshot.add_metric("publisher_srt_rtt_seconds", statistics.rtt ? to_seconds(*statistics.rtt) : std::nan(""),
+                      "The round trip to the encoder");
 }
 
 }  // namespace
@@ -135,6 +148,7 @@ MonitorSnapshot PublishSession::take_snapshot() {
                       "Points of the input at which media may be missing");
   snapshot.add_metric("publisher_input_missing_seconds_total", to_seconds(missing_duration_),
                       "The estimated media that is missing there");
+  if (const std::optional<SrtStatistics> srt = input_->get_srt_statistics()) add_srt_metrics(*srt, snapshot);
   for (const std::string& problem : {input_->get_problem(), statistics.feed_problem}) {
     if (problem.empty()) continue;
     snapshot.health_problem += (snapshot.health_problem.empty() ? "" : "; ") + problem;

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "media/sources/paced_source.h"
+#include "media/sources/rtmp_source.h"
 #include "media/sources/srt_source.h"
 #include "media/sources/udp_source.h"
 #include "media/ts/filler_gate.h"
@@ -23,6 +24,7 @@ constexpr const char* kFillerCause = "the encoder sends only null packets and ta
 
 std::unique_ptr<Source> open_network_source(const InputUrl& url, const SourceContext& context) {
   if (url.scheme == "srt") return open_srt_source(url, context);
+  if (url.scheme == "rtmp") return open_rtmp_source(url, context);
   return std::make_unique<UdpSource>(url, context);
 }
 
@@ -49,8 +51,12 @@ class Input::Reader {
   void read_unpaced(Duration total_duration) { unpaced_duration_ = total_duration; }
   [[nodiscard]] InputKind get_kind() const { return kind_; }
   [[nodiscard]] std::string get_problem() const {
-    const std::scoped_lock lock(problem_mutex_);
+    const std::scoped_lock lock(status_mutex_);
     return problem_;
+  }
+  [[nodiscard]] std::optional<SrtStatistics> get_srt_statistics() const {
+    const std::scoped_lock lock(status_mutex_);
+    return srt_statistics_;
   }
 
  private:
@@ -90,7 +96,7 @@ class Input::Reader {
       return false;
     }
     segmenter_.process_timeouts(input_time_);
-    if (input_time_ >= problem_update_time_ + kMaxWait) update_problem();
+    if (input_time_ >= status_update_time_ + kMaxWait) update_status();
     return true;
   }
 
@@ -175,8 +181,8 @@ class Input::Reader {
     }
   }
 
-  void update_problem() {
-    problem_update_time_ = input_time_;
+  void update_status() {
+    status_update_time_ = input_time_;
     std::string problem = segmenter_.get_problem();
     if (const Duration silence = input_time_ - last_media_time_;
         silence >= kStallWarningDelay && kind_ != InputKind::kFile) {
@@ -186,7 +192,9 @@ class Input::Reader {
       if (stall_cause_.empty() || (cause != stall_cause_ && cause == kFillerCause)) context_.log_warning(problem);
       stall_cause_ = cause;
     }
-    const std::scoped_lock lock(problem_mutex_);
+    const std::optional<SrtStatistics> statistics = source_->read_srt_statistics();
+    const std::scoped_lock lock(status_mutex_);
+    srt_statistics_ = statistics;
     problem_ = std::move(problem);
   }
 
@@ -209,9 +217,10 @@ class Input::Reader {
   std::size_t discarded_size_ = 0;  // Not yet reported.
   Duration gap_duration_{};         // The same.
   WarningLimiter discard_warning_limiter_;
-  TimePoint problem_update_time_ = kDistantPast;
-  mutable std::mutex problem_mutex_;
+  TimePoint status_update_time_ = kDistantPast;
+  mutable std::mutex status_mutex_;
   std::string problem_;
+  std::optional<SrtStatistics> srt_statistics_;
   std::uint64_t preroll_size_;  // What remains of it.
   bool has_preroll_ = false;    // In the open segment.
   bool has_forwarded_media_ = false;
@@ -252,6 +261,8 @@ InputKind Input::get_kind() const { return reader_->get_kind(); }
 std::uint64_t Input::get_file_size() const { return file_->get_size(); }
 
 Sha256Digest Input::get_file_fingerprint() const { return file_->compute_fingerprint(); }
+
+std::optional<SrtStatistics> Input::get_srt_statistics() const { return reader_->get_srt_statistics(); }
 
 std::string Input::get_problem() const { return reader_->get_problem(); }
 

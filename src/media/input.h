@@ -12,9 +12,9 @@ class FileSource;
 // Reads MPEG-TS from an encoder on its own thread, and cuts it into segments.
 class Input {
  public:
-  // `location` is a path, "-" for standard input, or a udp://, rtp:// or srt:// URL. Throws UserError if it cannot be
-  // opened, or is a regular file in another format. Both functions are called on the input's thread; `handle_event`
-  // should only queue the event for the publisher's thread.
+  // `location` is a path, "-" for standard input, or a udp://, rtp://, srt:// or rtmp:// URL. Throws UserError if it
+  // cannot be opened, or is a regular file in another format. Both functions are called on the input's thread;
+  // `handle_event` should only queue the event for the publisher's thread.
   Input(const std::string& location, std::function<TimePoint()> read_clock, InputEventHandler handle_event);
   // Reads the regular file of `original` again, even if its path has been deleted or replaced. The first MediaChunk
   // begins at `start_offset`, which counts the bytes of all MediaChunks. The cuts are those of a read from the start.
@@ -40,6 +40,7 @@ class Input {
   [[nodiscard]] Sha256Digest get_file_fingerprint() const;
   // Why viewers do not get an intact stream from this input, or an empty string.
   [[nodiscard]] std::string get_problem() const;
+  [[nodiscard]] std::optional<SrtStatistics> get_srt_statistics() const;
 
  private:
   class Reader;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <variant>
 
 #include "protocol/events.h"
@@ -17,6 +18,15 @@ struct InputTransport {
   Duration delay{};         // The negotiated SRT latency. Ingest times include it.
 
   bool operator==(const InputTransport&) const = default;
+};
+
+// Of all connections of an SRT input so far.
+struct SrtStatistics {
+  std::int64_t received_count = 0;  // Of packets, with retransmissions.
+  std::int64_t lost_count = 0;      // On the path, before repair.
+  std::int64_t retransmitted_count = 0;
+  std::int64_t dropped_count = 0;  // Not repaired within the latency.
+  std::optional<Duration> rtt;     // The highest of the connections that are receiving.
 };
 
 // For Publisher::append_media. `media` is empty only if the stream ends while no segment is open.

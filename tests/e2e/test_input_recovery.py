@@ -1,4 +1,5 @@
 """An input delivers what it has received, and resumes by itself."""
+import select
 import signal
 import socket
 import subprocess
@@ -7,7 +8,7 @@ import time
 from feeds import DATAGRAM_SIZE
 from namespaces import Machine
 from players import compute_frame_checksums, start_encoder
-from processes import allocate_address, wait_until
+from processes import allocate_address, fetch_metrics, wait_until
 from streams import FFMPEG, assert_same_bytes
 from test_encoders import FRAME_RATE, run_cases, start_network_publisher
 
@@ -79,6 +80,34 @@ def test_srt_delivers_what_it_has_received(tmp_path):
         "outage": lambda *roles: check_srt_sender(*roles, path, "latency=10000&peeridletimeo=30000", outage_s=7),
     }
     run_cases(tmp_path, lambda deployment, viewer, name: checks[name](deployment, viewer), checks)
+
+
+def test_srt_metrics_count_lost_and_repaired_packets(deployment, sample_path):
+    srt_address, metrics_address = allocate_address(), allocate_address()
+    deployment.start_publisher(f"srt://{srt_address}?mode=listener&latency_ms=2000", "--metrics",
+                               metrics_address).wait_for_log("listening on")
+    host, port = srt_address.split(":")
+    listener, caller, data_count, lost_count = (host, int(port)), None, 0, 0
+    with socket.socket(type=socket.SOCK_DGRAM) as relay:
+        relay.bind((host, 0))
+        encoder = start_encoder(deployment, sample_path, "-f", "mpegts", f"srt://{host}:{relay.getsockname()[1]}")
+        while data_count < 150:
+            assert encoder.poll() is None
+            if not select.select([relay], [], [], 0.1)[0]:
+                continue
+            datagram, source = relay.recvfrom(2048)
+            if source != listener:
+                caller, is_data = source, datagram[0] < 0x80
+                data_count += is_data
+                if is_data and data_count % 10 == 0 and lost_count < 5:
+                    lost_count += 1
+                    continue
+            relay.sendto(datagram, caller if source == listener else listener)
+    metrics = {name.removeprefix("braidcast_publisher_srt_"): value
+               for name, value in fetch_metrics(metrics_address).items()}
+    assert lost_count == 5 and 3 <= metrics["lost_packets_total"] < metrics["received_packets_total"] <= data_count
+    assert metrics["retransmitted_packets_total"] >= metrics["lost_packets_total"]
+    assert metrics["dropped_packets_total"] == 0 and 0 < metrics["rtt_seconds"] < 2
 
 
 def test_multicast_resumes_after_its_interface_is_created_again(deployment, sample_path, tmp_path):

@@ -11,6 +11,24 @@
 #include "common/error.h"
 
 namespace braidcast {
+namespace {
+
+// Leaves only the scheme, the host and the port in `text`.
+std::string extract_rtmp_path(std::string& text, std::size_t host_offset) {
+  constexpr std::size_t kMaxPathSize = 120;  // libavformat reads a stream key into 128 bytes.
+  const std::size_t offset = std::min(text.find('/', host_offset), text.size());
+  std::string path = text.substr(std::min(offset + 1, text.size()));
+  text.resize(offset);
+  static const std::regex kPath("[!-.0-~]+/[!-~]+");
+  if (path.size() > kMaxPathSize || !std::regex_match(path, kPath)) {
+    throw UserError("input {} has no valid path; expected /APP/STREAM_KEY, with up to {} ASCII characters and no space",
+                    text, kMaxPathSize);
+  }
+  if (text.ends_with(']') || text.find(':', host_offset) == std::string::npos) text += ":1935";
+  return path;
+}
+
+}  // namespace
 
 std::string ResolvedAddress::format_address() const {
   char host[NI_MAXHOST] = "";
@@ -48,17 +66,19 @@ ResolvedAddress InputUrl::resolve_host(const std::string& name) const {
 }
 
 std::optional<InputUrl> parse_input_url(const std::string& location) {
-  const std::string text(absl::StripAsciiWhitespace(location));
+  std::string text(absl::StripAsciiWhitespace(location));
   const std::size_t separator = text.find("://");
   if (separator == std::string::npos || text.find('/') < separator) return std::nullopt;
 
   InputUrl url{.scheme = absl::AsciiStrToLower(text.substr(0, separator))};
-  if (url.scheme != "udp" && url.scheme != "rtp" && url.scheme != "srt") {
+  if (url.scheme != "udp" && url.scheme != "rtp" && url.scheme != "srt" && url.scheme != "rtmp") {
     throw UserError(
-        "input has the scheme {}://; expected udp://, rtp://, srt://, a file or -. Other protocols come through a "
+        "input has the scheme {}://; expected udp://, rtp://, srt://, rtmp://, a file or -. Other protocols come "
+        "through a "
         "pipe: ffmpeg -i URL -c copy -f mpegts - | braidcast publish --input - ...",
         url.scheme);
   }
+  if (url.scheme == "rtmp") url.path = extract_rtmp_path(text, separator + 3);
   const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('?', 1));
   url.display_name = parts.first;
 

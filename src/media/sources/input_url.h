@@ -18,14 +18,15 @@ struct ResolvedAddress {
   [[nodiscard]] std::string format_address() const;
 };
 
-// SCHEME://[[SOURCE]@][HOST]:PORT[?NAME=VALUE[&...]]. The functions throw UserError; no message contains an option's
-// value unless it is known not to be a secret.
+// SCHEME://[[SOURCE]@][HOST]:PORT[?NAME=VALUE[&...]], or rtmp://[HOST][:PORT]/APP/STREAM_KEY. The functions throw
+// UserError; no message contains an option's value unless it is known not to be a secret.
 struct InputUrl {
   std::string scheme;  // In lower case.
   std::string host;    // Without brackets; "0.0.0.0" if omitted.
   std::string port;
   std::map<std::string, std::string> options;  // SOURCE is the option "source".
-  std::string display_name;                    // The URL without its options.
+  std::string path;                            // APP/STREAM_KEY, which is a secret.
+  std::string display_name;                    // The URL without its options and path.
 
   void check_option_names(const std::vector<std::string_view>& known_names) const;
   [[nodiscard]] std::optional<std::string> find_option(const std::string& name) const;

@@ -49,6 +49,7 @@ class Source {
   virtual void resume_pacing() {}
   // What has recently kept an encoder's stream out, or an empty string.
   [[nodiscard]] virtual std::string get_problem() const { return {}; }
+  [[nodiscard]] virtual std::optional<SrtStatistics> read_srt_statistics() { return std::nullopt; }
 };
 
 }  // namespace braidcast

@@ -117,6 +117,16 @@ class SrtSource : public NetworkSource {
     }
   }
 
+  std::optional<SrtStatistics> read_srt_statistics() override {
+    statistics_.rtt.reset();
+    for (const auto& [socket, connection] : connections_) {
+      const std::optional<Duration> rtt = collect_statistics(socket);
+      if (get_context().read_clock() - connection.activity_time < kPeerIdleTimeoutMs * 1ms)
+        statistics_.rtt = std::max(statistics_.rtt, rtt);
+    }
+    return statistics_;
+  }
+
  private:
   struct Connection {
     std::optional<std::uint32_t> next_sequence_number;
@@ -211,6 +221,17 @@ class SrtSource : public NetworkSource {
     const SRTSOCKET socket = create_socket(address_);
     if (srt_connect(socket, address_.get_pointer(), static_cast<int>(address_.size)) == SRT_ERROR)
       end_connection(socket);
+  }
+
+  // Adds the counts since the previous call, and returns the round trip.
+  std::optional<Duration> collect_statistics(SRTSOCKET socket) {
+    SRT_TRACEBSTATS counts{};
+    if (srt_bstats(socket, &counts, 1) == SRT_ERROR) return std::nullopt;
+    statistics_.received_count += counts.pktRecv;
+    statistics_.lost_count += counts.pktRcvLoss;
+    statistics_.retransmitted_count += counts.pktRcvRetrans;
+    statistics_.dropped_count += counts.pktRcvDrop;
+    return std::chrono::round<Duration>(counts.msRTT * 1ms);
   }
 
   void end_connection(SRTSOCKET socket) {
@@ -334,6 +355,7 @@ class SrtSource : public NetworkSource {
   std::map<SRTSOCKET, std::string> listener_hosts_;
   std::future<std::set<std::string>> scanned_hosts_;
   std::map<SRTSOCKET, Connection> connections_;
+  SrtStatistics statistics_;
   int negotiated_latency_ms_ = 0;  // The highest so far.
   Duration last_message_age_{};
   TimePoint update_time_ = kDistantPast;

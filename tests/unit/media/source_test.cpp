@@ -47,7 +47,9 @@ TEST(InputTest, NamesTheCauseOfABadLocationAndNoSecret) {
   const std::pair<std::string, std::string> cases[] = {
       {"/nonexistent/match.ts", "No such file"},
       {"/", "is a directory"},
-      {"rtmp://127.0.0.1/live/secret", "ffmpeg -i URL"},
+      {"rtsp://127.0.0.1/live/secret", "ffmpeg -i URL"},
+      {"rtmp://127.0.0.1/secret", "expected /APP/STREAM_KEY"},
+      {"rtmp://127.0.0.1:0/live/secret", "a port from 1"},
       {"udp://127.0.0.1", "HOST:PORT"},
       {"udp://127.0.0.1:70000", "1 to 65535"},
       {"udp://127.0.0.1:9?ttl=1", "unknown option \"ttl\""},

@@ -1,0 +1,56 @@
+"""`publish --input rtmp://`, with ffmpeg as the encoder."""
+import signal
+import socket
+
+from players import compute_frame_checksums, start_encoder
+from processes import allocate_address, wait_until
+
+STREAM_KEY = "secret-key"
+
+
+def start_rtmp_publisher(deployment):
+    deployment.start_seeders(3)
+    viewer, address = deployment.start_viewer(), allocate_address()
+    publisher = deployment.start_publisher(f"rtmp://{address}/live/{STREAM_KEY}")
+    publisher.wait_for_log("publishing with")
+    return publisher, viewer, address
+
+
+def wait_for_playback(publisher, viewer):
+    publisher.wait_for_log(r"(?s)closed.*no input")
+    wait_until(lambda: len(viewer.read_events("played")) == len(publisher.read_events("published")), "playback")
+
+
+def test_only_the_right_stream_key_is_published_and_no_frame_changes(deployment, sample_path):
+    publisher, viewer, address = start_rtmp_publisher(deployment)
+    for path in ("live/wrong", f"live/{STREAM_KEY}x", f"live/{STREAM_KEY[:-1]}", f"other/{STREAM_KEY}", "\x7f/\x7f"):
+        assert start_encoder(deployment, sample_path, "-f", "flv", f"rtmp://{address}/{path}").wait(30) != 0
+    publisher.wait_for_log("its application or stream key differs")
+    url = f"rtmp://{address}/live/{STREAM_KEY}"
+    assert start_encoder(deployment, sample_path, "-c:v", "flv1", "-f", "flv", url).wait(30) != 0
+    publisher.wait_for_log("its codec is flv1; expected H.264")
+    assert not publisher.read_events("published")
+
+    host, port = address.split(":")
+    with socket.create_connection((host, int(port))):  # An idle client must not keep the encoder out.
+        assert start_encoder(deployment, sample_path, "-f", "flv", url).wait(60) == 0
+    wait_for_playback(publisher, viewer)
+    assert compute_frame_checksums(viewer.output_path) == compute_frame_checksums(sample_path)
+    assert not viewer.read_events("skipped") and STREAM_KEY not in publisher.read_log()
+    publisher.terminate()
+    assert publisher.wait(10) == 0
+
+
+def test_reconnection_beside_a_silent_connection_is_a_reported_gap(deployment, sample_path):
+    publisher, viewer, address = start_rtmp_publisher(deployment)
+    url = f"rtmp://{address}/live/{STREAM_KEY}"
+    encoder = start_encoder(deployment, sample_path, "-output_ts_offset", "100", "-f", "flv", url)
+    publisher.wait_for_events("published", 2)
+    encoder.send_signal(signal.SIGSTOP)
+    publisher.wait_for_log(r"(?s)receiving input.*no input")
+    assert start_encoder(deployment, sample_path, "-f", "flv", url).wait(60) == 0
+    wait_for_playback(publisher, viewer)
+    expected = compute_frame_checksums(sample_path)
+    assert compute_frame_checksums(viewer.output_path)[-len(expected):] == expected
+    assert sum(event["duration_ms"] for event in viewer.read_events("skipped")) >= 2900
+    assert viewer.read_events("gap")
