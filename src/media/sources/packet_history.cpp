@@ -19,7 +19,7 @@ constexpr Duration kMinLoopPeriod = 100ms;
 void PacketHistory::append_run(const PacketRun& run, TimePoint sender_start_time) {
   const TimePoint time = entries_.empty() ? run.ingest_time : std::max(run.ingest_time, entries_.back().time);
   visit_packets(run.packets, [&](TsPacket packet) {
-    Entry entry{hash_packet(packet), time, false, false};
+    Entry entry{hash_packet(packet), time};
     if (packet.has_presentation_timestamp()) {
       std::vector<PacketIndex>& indexes = marker_indexes_[entry.digest];
       entry.is_marker = indexes.empty() || time - find_entry(indexes.back())->time >= kMinLoopPeriod;

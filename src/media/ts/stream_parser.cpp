@@ -54,7 +54,7 @@ PacketAnalysis StreamParser::read_packet(TsPacket packet) {
   const Step step = is_listed ? counter->second.read_packet(packet) : Step::kUnknown;
   analysis.has_boundary_payload =
       pid == program.boundary_stream.pid && !packet.get_payload().empty() && step != Step::kDuplicate;
-  analysis.follows_packet_loss = step == Step::kJump;
+  analysis.follows_packet_loss = step == Step::kJump && !timeline_.is_rewind(pid, parse_decoding_timestamp(packet));
   const bool has_counter_jump = step == Step::kJump || (is_listed && packet.has_discontinuity_indicator());
   has_counter_jump_ |= has_counter_jump;
   if (has_counter_jump || (pid == program.pcr_pid && packet.has_discontinuity_indicator())) {

@@ -79,6 +79,12 @@ void Timeline::change_program(Ticks elapsed_time) {
   needs_anchor_ = true;
 }
 
+bool Timeline::is_rewind(std::uint16_t pid, std::optional<std::uint64_t> timestamp) const {
+  const auto entry = streams_.find(pid);
+  return timestamp && entry != streams_.end() &&
+         subtract_timestamps(entry->second.timestamp, *timestamp) > kMaxReordering;
+}
+
 FrameTime Timeline::take_frame_time() {
   FrameTime time = frame_time_;
   time.is_discontinuity = std::exchange(has_jump_, false);

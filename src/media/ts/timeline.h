@@ -55,6 +55,8 @@ class Timeline {
   // The next timestamps have another time base, and the next frame lies `elapsed_time` or more after the previous one.
   void change_program(Ticks elapsed_time);
 
+  // Whether `timestamp` shows that the stream on `pid` has started again.
+  [[nodiscard]] bool is_rewind(std::uint16_t pid, std::optional<std::uint64_t> timestamp) const;
   // Returns the time of the latest frame. Each discontinuity is returned once.
   FrameTime take_frame_time();
   std::optional<ClockSample> take_sample() { return std::exchange(sample_, std::nullopt); }

@@ -602,6 +602,12 @@ TEST_F(LoopedFeedTest, ReconnectionEqualsACopyThatIsOneIterationLateAndIsReporte
   EXPECT_EQ(expect_reported_omission(expected, 8s).duration, 8s);
 }
 
+TEST_F(LoopedFeedTest, NewIterationIsNoReasonToPassTheStreamToAStandby) {
+  encode_loop(32s);
+  add_rtp_headers(datagrams);
+  EXPECT_THAT(ingest_datagrams(datagrams).damaged_indexes, IsEmpty());
+}
+
 TEST_F(LoopedFeedTest, OutageIncludesItsWholeIterations) {
   encode_loop(32s);
   add_rtp_headers(datagrams);
