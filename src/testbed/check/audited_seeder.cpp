@@ -24,8 +24,10 @@ constexpr DataRate kAuditRate = DataRate::from_kbps(40);
 
 class AuditedSeeder::AuditClient {
  public:
-  AuditClient(const SeederKey& key, SeederRecorder& recorder)
-      : credential_(derive_credential(key, {.role = Claims::Role::kSeeder})), recorder_(recorder) {}
+  AuditClient(const SeederKey& key, std::uint16_t port, SeederRecorder& recorder)
+      : endpoint_{kAuditorEndpoint.address, port},
+        credential_(derive_credential(key, {.role = Claims::Role::kSeeder})),
+        recorder_(recorder) {}
 
   [[nodiscard]] TimePoint get_next_timeout() const {
     return audits_.empty() ? kNever : std::min(next_audit_time_, request_time_);
@@ -38,9 +40,11 @@ class AuditedSeeder::AuditClient {
   void remove_claim(SegmentNumber segment) { audits_.erase(segment); }
 
   void receive_burst(TimePoint now, const Burst& burst) {
+    if (burst.destination != endpoint_) return;
     for (const PacketSelection& selection : burst.selections) {
       const SegmentNumber segment = selection.part->get_manifest().descriptor.segment;
-      if (selection.packets != 0 && audits_.erase(segment) != 0) recorder_.record_audit(segment, true);
+      if (selection.packets != 0 && audits_.erase(segment) != 0)
+        recorder_.record_audit(credential_.stream, segment, true);
     }
     if (const auto welcome = decode_message<Welcome>(burst.message)) {
       if (has_connection_) return;
@@ -67,14 +71,13 @@ class AuditedSeeder::AuditClient {
     MessageBuffer buffer;
     if (!has_connection_) {
       const Hello hello{.nonce = ++nonce_, .claims = credential_.claims};
-      seeder.receive_datagram(now,
-                              {kAuditorEndpoint, encode_message(hello, derive_handshake_key(credential_), buffer)});
+      seeder.receive_datagram(now, {endpoint_, encode_message(hello, derive_handshake_key(credential_), buffer)});
     }
     request_.jobs.clear();
     for (auto entry = audits_.begin(); entry != audits_.end() && request_.jobs.size() < kMaxJobCount;) {
       auto& [segment, audit] = *entry;
       if (audit.attempt_count == kMaxAttemptCount) {
-        recorder_.record_audit(segment, false);
+        recorder_.record_audit(credential_.stream, segment, false);
         entry = audits_.erase(entry);
         continue;
       }
@@ -97,13 +100,13 @@ class AuditedSeeder::AuditClient {
     if (!has_connection_) return;
     ++request_.sequence;
     MessageBuffer buffer;
-    seeder.receive_datagram(now, {kAuditorEndpoint, encode_message(request_, connection_key_, buffer)});
+    seeder.receive_datagram(now, {endpoint_, encode_message(request_, connection_key_, buffer)});
   }
 
   // Any packet of a full part. A segment of one part may have only its manifest.
   Job draw_job(SegmentNumber segment) {
     Job job{.id = next_job_id_++, .segment = segment, .packets = 1, .deadline_delay = 900ms};
-    if (const int full_part_count = recorder_.get_part_count(segment) - 1; full_part_count > 0) {
+    if (const int full_part_count = recorder_.get_part_count(credential_.stream, segment) - 1; full_part_count > 0) {
       Random random(segment + job.id);
       job.part_index = static_cast<std::uint8_t>(random.draw_index(full_part_count));
       job.packets <<= random.draw_index(kPacketsPerPart);
@@ -111,6 +114,7 @@ class AuditedSeeder::AuditClient {
     return job;
   }
 
+  Endpoint endpoint_;
   Credential credential_;
   SeederRecorder& recorder_;
   std::map<SegmentNumber, Audit> audits_;
@@ -123,9 +127,12 @@ class AuditedSeeder::AuditClient {
   JobId next_job_id_ = 0;
 };
 
-AuditedSeeder::AuditedSeeder(const SeederFactory& create_seeder, const SeederKey& key, SeederRecorder& recorder,
-                             NodeOutput& output)
-    : output_(output), client_(std::make_unique<AuditClient>(key, recorder)), seeder_(create_seeder(*this)) {}
+AuditedSeeder::AuditedSeeder(const SeederFactory& create_seeder, std::span<const SeederKey> keys,
+                             SeederRecorder& recorder, NodeOutput& output)
+    : output_(output), seeder_(create_seeder(*this)) {
+  std::uint16_t port = kAuditorEndpoint.port;
+  for (const SeederKey& key : keys) clients_[key.stream] = std::make_unique<AuditClient>(key, port++, recorder);
+}
 
 AuditedSeeder::~AuditedSeeder() = default;
 
@@ -136,12 +143,15 @@ void AuditedSeeder::receive_datagram(TimePoint now, const Datagram& datagram) {
 
 void AuditedSeeder::process_timeouts(TimePoint now) {
   now_ = now;
-  if (!is_shutting_down_) client_->send_requests(now, *seeder_);
+  if (!is_shutting_down_ && audit_timeout_ <= now) {
+    for (const auto& [stream, client] : clients_) client->send_requests(now, *seeder_);
+    update_audit_timeout();
+  }
   seeder_->process_timeouts(now);
 }
 
 TimePoint AuditedSeeder::get_next_timeout() const {
-  return std::min(seeder_->get_next_timeout(), is_shutting_down_ ? kNever : client_->get_next_timeout());
+  return std::min(seeder_->get_next_timeout(), is_shutting_down_ ? kNever : audit_timeout_);
 }
 
 void AuditedSeeder::begin_shutdown(TimePoint now) {
@@ -151,17 +161,26 @@ void AuditedSeeder::begin_shutdown(TimePoint now) {
 }
 
 void AuditedSeeder::send_burst(const Burst& burst) {
-  if (burst.destination == kAuditorEndpoint) {
-    client_->receive_burst(now_, burst);
+  if (burst.destination.address == kAuditorEndpoint.address) {
+    for (const auto& [stream, client] : clients_) client->receive_burst(now_, burst);
+    update_audit_timeout();
   } else {
     output_.send_burst(burst);
   }
 }
 
 void AuditedSeeder::emit_event(Event event) {
-  if (const auto* stored = std::get_if<StoredEvent>(&event)) client_->add_claim(now_, stored->segment);
-  if (const auto* evicted = std::get_if<EvictedEvent>(&event)) client_->remove_claim(evicted->segment);
+  if (const auto* stored = std::get_if<StoredEvent>(&event))
+    clients_.at(stored->stream)->add_claim(now_, stored->segment);
+  if (const auto* evicted = std::get_if<EvictedEvent>(&event))
+    clients_.at(evicted->stream)->remove_claim(evicted->segment);
+  update_audit_timeout();
   output_.emit_event(std::move(event));
+}
+
+void AuditedSeeder::update_audit_timeout() {
+  audit_timeout_ = kNever;
+  for (const auto& [stream, client] : clients_) audit_timeout_ = std::min(audit_timeout_, client->get_next_timeout());
 }
 
 }  // namespace braidcast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "protocol/keys.h"
@@ -15,7 +16,9 @@ class AuditedSeeder : public Node, private NodeOutput {
  public:
   using SeederFactory = std::function<std::unique_ptr<Node>(NodeOutput&)>;
 
-  AuditedSeeder(const SeederFactory& create_seeder, const SeederKey& key, SeederRecorder& recorder, NodeOutput& output);
+  // `keys` has that of each stream.
+  AuditedSeeder(const SeederFactory& create_seeder, std::span<const SeederKey> keys, SeederRecorder& recorder,
+                NodeOutput& output);
   ~AuditedSeeder() override;
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
@@ -28,11 +31,13 @@ class AuditedSeeder : public Node, private NodeOutput {
 
   void send_burst(const Burst& burst) override;
   void emit_event(Event event) override;
+  void update_audit_timeout();
 
   NodeOutput& output_;
   TimePoint now_{};
   bool is_shutting_down_ = false;
-  std::unique_ptr<AuditClient> client_;
+  std::map<StreamNumber, std::unique_ptr<AuditClient>> clients_;
+  TimePoint audit_timeout_ = kNever;  // The earliest of the clients.
   std::unique_ptr<Node> seeder_;
 };
 

@@ -40,7 +40,10 @@ struct CheckedGroup {
   bool exempts_startup = false;   // `max_skip_ratio` covers each viewer only from its first play.
 };
 
+// Of one stream. The fields that do not describe the stream are equal for all streams of a run.
 struct CheckConfig {
+  std::string stream_name;
+  int stream_index = 0;
   Duration live_delay = 4s;
   DataRate media_rate;
   SourceStream source;  // It has no segments for `load`.

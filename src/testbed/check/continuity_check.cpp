@@ -27,8 +27,8 @@ std::string format_gap(const ViewerRecord& viewer, const GapRecord& gap) {
 
 ContinuityChecker::ContinuityChecker(const RunTimeline& timeline, Report& report)
     : timeline_(timeline), report_(report), analysis_(timeline) {
-  for (const char* key : kDefectKeys) report.diagnostics[key] = 0;
-  report.diagnostics[kAmbiguousCountKey] = report.diagnostics[kCheckedCountKey] = 0;
+  for (const char* key : kDefectKeys) report.diagnostics.try_emplace(key);
+  for (const char* key : {kAmbiguousCountKey, kCheckedCountKey}) report.diagnostics.try_emplace(key);
 }
 
 void ContinuityChecker::add_defect(Defect defect, RecordTime time, std::string detail, std::string ambiguity) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "testbed/check/continuity_check.h"
 #include "testbed/check/diagnostics.h"
@@ -200,36 +201,22 @@ void check_limits(const CheckedGroup& group, const MetricSums& sums, Report& rep
   check_limit("tcp_share_ratio", limits.max_tcp_share_ratio, metrics.tcp_share_ratio);
 }
 
-}  // namespace
-
-Report check_promises(const CheckConfig& config, RunRecords records) {
-  sort_records(records);
-  const RunTimeline timeline(config, records);
-  Report report{
-      .observes_servers = config.observes_servers, .violations = records.violations, .faults = records.faults};
-  report.skips_by_second.resize(timeline.get_end_time() / 1s + 1);
-  for (const LinkClass& loss : kLossClasses) {
-    for (const LinkClass& rtt : kRttClasses) report.link_classes.push_back({loss.name, rtt.name});
-  }
-
-  check_played_contents(timeline, report.violations);
-  if (config.observes_servers) {
-    if (const int unverified_count = check_replication(timeline, report.violations)) {
-      report.diagnostics["segments_with_unverified_replication"] = unverified_count;
-    }
-    add_server_diagnostics(timeline, report);
-    if (config.sites) check_sites(timeline, *config.sites, report);
-  }
-
-  ContinuityChecker continuity(timeline, report);
-  continuity.check_takeovers();
-  RecoveryChecker checker(timeline);
-  std::int64_t unknown_segment_count = 0;
-  std::vector<MetricSums> groups(config.viewer_groups.size());
+// What the streams of a run add up to.
+struct RunSums {
+  std::vector<MetricSums> groups;
   MetricSums total;
   MetricSums unaffected;
   std::map<double, std::int64_t> reassignment_ms;
-  for (const ViewerRecord& viewer : records.viewers) {
+  std::map<double, std::int64_t> switch_ms;
+};
+
+void check_viewers(const RunTimeline& timeline, RunSums& sums, Report& report) {
+  ContinuityChecker continuity(timeline, report);
+  continuity.check_takeovers();
+  RecoveryChecker checker(timeline);
+  double& unknown_segment_count = report.diagnostics["exempt_skips/deadline/never_learned"];
+  MetricSums stream;
+  for (const ViewerRecord& viewer : timeline.get_records().viewers) {
     const ViewerMedia media(timeline, viewer);
     continuity.check_order(viewer, media);
     continuity.check_skip_sums(viewer, media);
@@ -240,38 +227,77 @@ Report check_promises(const CheckConfig& config, RunRecords records) {
     const int checked_count = checker.check_viewer(viewer, outcome, failures);
     for (const SenderFailure& failure : failures) {
       if (failure.span->reassign_time != kNoRecordTime && failure.span->reassign_time >= failure.time) {
-        ++reassignment_ms[(failure.span->reassign_time - failure.time - viewer.profile.rtt).count()];
+        ++sums.reassignment_ms[(failure.span->reassign_time - failure.time - viewer.profile.rtt).count()];
       }
     }
-    groups.at(viewer.profile.group_index).add_viewer(timeline, viewer, outcome, checked_count);
-    total.add_viewer(timeline, viewer, outcome, checked_count);
-    add_unaffected_viewer(timeline, viewer, outcome, unaffected);
+    if (viewer.profile.follows_switch)
+      ++sums.switch_ms[(std::min(viewer.first_play_time, viewer.end_time) - viewer.join_time).count()];
+    for (MetricSums* each : {&sums.groups.at(viewer.profile.group_index), &sums.total, &stream})
+      each->add_viewer(timeline, viewer, outcome, checked_count);
+    add_unaffected_viewer(timeline, viewer, outcome, sums.unaffected);
     add_skip_details(timeline, viewer, outcome, report);
     add_reference_skips(timeline, viewer.profile, outcome, report);
   }
   checker.report_violations(report.violations);
-  report.diagnostics["exempt_skips/deadline/never_learned"] = static_cast<double>(unknown_segment_count);
-  if (config.observes_servers) {
-    for (std::size_t index = 0; index < kRecoveryExemptionNames.size(); ++index) {
-      report.diagnostics[fmt::format("exempt_skips/recovery/{}", kRecoveryExemptionNames[index])] =
-          static_cast<double>(checker.get_exempt_skip_counts()[index]);
-    }
+  const CheckConfig& config = timeline.get_config();
+  for (std::size_t index = 0; config.observes_servers && index < kRecoveryExemptionNames.size(); ++index) {
+    report.diagnostics[fmt::format("exempt_skips/recovery/{}", kRecoveryExemptionNames[index])] +=
+        static_cast<double>(checker.get_exempt_skip_counts()[index]);
   }
-  add_percentiles(report, "reassignment_beyond_rtt_ms", reassignment_ms);
-  add_viewer_trace(timeline, checker, report);
-  add_traffic(records, groups, total);
+  if (!report.trace) add_viewer_trace(timeline, checker, report);
+  // Seeders' traffic is not recorded by stream.
+  if (!config.stream_name.empty()) report.streams[config.stream_name] = stream.compute_metrics(false);
+}
 
-  report.total = total.compute_metrics(config.observes_servers);
-  if (const ViewerMetrics& metrics = unaffected.metrics;
+void check_stream(const RunTimeline& timeline, RunSums& sums, Report& report) {
+  const CheckConfig& config = timeline.get_config();
+  const ViolationLog other_violations = std::exchange(report.violations, {});
+  report.skips_by_second.resize(std::max<std::size_t>(report.skips_by_second.size(), timeline.get_end_time() / 1s + 1));
+  check_played_contents(timeline, report.violations);
+  if (const int unverified_count = config.observes_servers ? check_replication(timeline, report.violations) : 0)
+    report.diagnostics["segments_with_unverified_replication"] += unverified_count;
+  if (config.observes_servers && config.sites) check_sites(timeline, *config.sites, report);
+  check_viewers(timeline, sums, report);
+  for (Violation& violation : report.violations.examples) {
+    if (!config.stream_name.empty()) violation.detail = fmt::format("{}: {}", config.stream_name, violation.detail);
+  }
+  report.violations.add_log(other_violations);
+}
+
+}  // namespace
+
+Report check_promises(std::span<const CheckConfig> configs, RunRecords records) {
+  sort_records(records);
+  const CheckConfig& config = configs.front();
+  Report report{
+      .observes_servers = config.observes_servers, .violations = records.violations, .faults = records.faults};
+  for (const LinkClass& loss : kLossClasses) {
+    for (const LinkClass& rtt : kRttClasses) report.link_classes.push_back({loss.name, rtt.name});
+  }
+  const std::vector<RunRecords> streams = split_by_stream(std::move(records), configs.size());
+  std::vector<RunTimeline> timelines;
+  timelines.reserve(configs.size());
+  for (std::size_t index = 0; index < configs.size(); ++index) timelines.emplace_back(configs[index], streams[index]);
+  RunTimeline::share_pool(timelines);
+
+  RunSums sums{std::vector<MetricSums>(config.viewer_groups.size())};
+  for (const RunTimeline& timeline : timelines) check_stream(timeline, sums, report);
+  if (config.observes_servers) add_server_diagnostics(timelines.front(), report);
+  add_percentiles(report, "reassignment_beyond_rtt_ms", sums.reassignment_ms);
+  add_percentiles(report, "switch_to_first_segment_ms", sums.switch_ms);
+  add_traffic(streams.front(), sums.groups, sums.total);
+
+  report.total = sums.total.compute_metrics(config.observes_servers);
+  if (const ViewerMetrics& metrics = sums.unaffected.metrics;
       config.observes_servers && metrics.viewer_segments != report.total.viewer_segments) {
     report.diagnostics["unaffected_viewers/viewer_count"] = static_cast<double>(metrics.viewer_count);
     report.diagnostics["unaffected_viewers/viewer_segments"] = static_cast<double>(metrics.viewer_segments);
     report.diagnostics["unaffected_viewers/skipped_segments"] = static_cast<double>(metrics.skipped_segments);
   }
-  for (std::size_t index = 0; index < groups.size(); ++index) {
+  for (std::size_t index = 0; index < sums.groups.size(); ++index) {
     const CheckedGroup& group = config.viewer_groups[index];
-    report.groups[group.name] = groups[index].compute_metrics(config.observes_servers);
-    check_limits(group, groups[index], report);
+    report.groups[group.name] = sums.groups[index].compute_metrics(config.observes_servers);
+    check_limits(group, sums.groups[index], report);
   }
   if (report.total.viewer_count > 0 && report.total.viewer_segments == 0) {
     report.exceeded_limits.emplace_back("viewer_segments is 0, so no promise to a viewer was checked");

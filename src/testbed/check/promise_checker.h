@@ -9,6 +9,10 @@
 
 namespace braidcast {
 
-Report check_promises(const CheckConfig& config, RunRecords records);
+Report check_promises(std::span<const CheckConfig> configs, RunRecords records);
+// The same for a run with one stream.
+inline Report check_promises(const CheckConfig& config, RunRecords records) {
+  return check_promises({&config, 1}, std::move(records));
+}
 
 }  // namespace braidcast

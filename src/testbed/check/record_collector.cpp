@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "protocol/stream_names.h"
 
 namespace braidcast {
 namespace {
@@ -23,7 +24,26 @@ MediaRange make_media_range(const Commit& commit) {
           commit.flags.starts_with_keyframe};
 }
 
+std::optional<MediaRange> locate_content(const SourceStream& source, const Commit& commit, ByteView media) {
+  if (media.empty()) return MediaRange{};
+  if (source.get_segment_count() == 0) return make_media_range(commit);
+  const std::optional<SourcePosition> position = source.locate_media(media);
+  if (!position) return std::nullopt;
+  return source.compute_range(*position, std::ssize(media));
+}
+
 }  // namespace
+
+RecordCollector::RecordCollector(std::vector<CheckConfig> configs)
+    : configs_(std::move(configs)), recent_contents_(configs_.size()) {
+  for (int index = 0; index < std::ssize(configs_); ++index)
+    stream_indexes_[compute_stream_number(configs_[index].stream_name)] = index;
+}
+
+std::optional<int> RecordCollector::find_stream_index(StreamNumber stream) const {
+  const auto entry = stream_indexes_.find(stream);
+  return entry == stream_indexes_.end() ? std::nullopt : std::optional(entry->second);
+}
 
 void RecordCollector::record_commit(const Commit& commit) {
   // An unverified commit can have any position, which must not overflow MediaTime.
@@ -32,34 +52,27 @@ void RecordCollector::record_commit(const Commit& commit) {
   records_.add_announced_media(commit.descriptor.segment, make_media_range(commit));
 }
 
-Bytes RecordCollector::decrypt_media(const Segment& segment) const {
+Bytes RecordCollector::decrypt_media(int stream_index, const Segment& segment) const {
   Bytes media;
   try {
-    decrypt_segment(segment, config_.content_secret, media);
+    decrypt_segment(segment, configs_[stream_index].content_secret, media);
   } catch (const UserError&) {
     return Bytes(1);
   }
   return media;
 }
 
-std::optional<MediaRange> RecordCollector::locate_content(const Commit& commit, ByteView media) const {
-  if (media.empty()) return MediaRange{};
-  if (config_.source.get_segment_count() == 0) return make_media_range(commit);
-  const std::optional<SourcePosition> position = config_.source.locate_media(media);
-  if (!position) return std::nullopt;
-  return config_.source.compute_range(*position, std::ssize(media));
-}
-
-PlayedContentRecord& RecordCollector::identify_content(const Segment& segment) {
-  for (const KnownContent& known : recent_contents_) {
+PlayedContentRecord& RecordCollector::identify_content(int stream_index, const Segment& segment) {
+  std::deque<KnownContent>& recent_contents = recent_contents_[stream_index];
+  for (const KnownContent& known : recent_contents) {
     if (known.segment.commit == segment.commit &&
         std::ranges::equal(known.segment.parts, segment.parts, has_equal_packets)) {
       return records_.contents[known.content_index];
     }
   }
-  if (recent_contents_.size() == kRecentContentCount) recent_contents_.pop_back();
-  recent_contents_.push_front({segment, records_.contents.size()});
-  const Bytes media = decrypt_media(segment);
+  if (recent_contents.size() == kRecentContentCount) recent_contents.pop_back();
+  recent_contents.push_front({segment, records_.contents.size()});
+  const Bytes media = decrypt_media(stream_index, segment);
   return records_.contents.emplace_back(
       PlayedContentRecord{.segment = segment.commit.descriptor.segment,
                           .epoch = segment.commit.descriptor.epoch,
@@ -67,8 +80,9 @@ PlayedContentRecord& RecordCollector::identify_content(const Segment& segment) {
                           .earliest_play_time = TrueTime::max(),
                           .latest_play_time = TrueTime::min(),
                           .previous_epoch_last_segment = segment.commit.descriptor.previous_epoch_last_segment,
-                          .media = locate_content(segment.commit, media),
-                          .is_end_of_stream = segment.commit.flags.is_end_of_stream});
+                          .media = locate_content(configs_[stream_index].source, segment.commit, media),
+                          .is_end_of_stream = segment.commit.flags.is_end_of_stream,
+                          .stream_index = stream_index});
 }
 
 }  // namespace braidcast

@@ -60,4 +60,28 @@ void RunRecords::add_announced_media(SegmentNumber segment, const MediaRange& me
   if (media.is_keyframe || !announced_media.contains(segment)) announced_media[segment] = media;
 }
 
+std::vector<RunRecords> split_by_stream(RunRecords records, std::size_t stream_count) {
+  std::vector<RunRecords> streams(stream_count);
+  for (PublisherRecord& publisher : records.publishers)
+    streams.at(publisher.stream_index).publishers.push_back(std::move(publisher));
+  for (ViewerRecord& viewer : records.viewers)
+    streams.at(viewer.profile.stream_index).viewers.push_back(std::move(viewer));
+  for (const PlayedContentRecord& content : records.contents)
+    streams.at(content.stream_index).contents.push_back(content);
+  for (SeederRecord& seeder : records.seeders) {
+    const std::vector<HoldingRecord> holdings = std::exchange(seeder.holdings, {});
+    for (RunRecords& stream : streams) stream.seeders.push_back(seeder);
+    for (const HoldingRecord& holding : holdings)
+      streams.at(holding.stream_index).seeders.back().holdings.push_back(holding);
+  }
+  for (std::size_t index = 0; index < stream_count; ++index) {
+    std::ranges::copy_if(records.faults, std::back_inserter(streams[index].faults), [&](const FaultRecord& fault) {
+      return fault.role != NodeRole::kPublisher || std::cmp_equal(fault.stream_index, index);
+    });
+    streams[index].group_totals = records.group_totals;
+  }
+  streams.front().announced_media = std::move(records.announced_media);
+  return streams;
+}
+
 }  // namespace braidcast

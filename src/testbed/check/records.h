@@ -69,6 +69,7 @@ struct PublisherRecord {
   int index = 0;                           // 0 for the primary, 1 for the standby.
   RecordTime finish_time = kNoRecordTime;  // When it exited by itself, as at the end of the stream.
   std::vector<MediaRange> input_ranges;    // What the testbed fed to it. None has a hole.
+  int stream_index = 0;
 };
 
 struct SeederProfile {
@@ -86,6 +87,7 @@ struct HoldingRecord {
   SegmentNumber segment = 0;
   RecordTime start_time{};
   RecordTime end_time = kNoRecordTime;
+  int stream_index = 0;
 };
 
 // One seeder process, from its start to its end.
@@ -98,7 +100,7 @@ struct SeederRecord {
   std::int64_t refuted_claim_count = 0;
   std::vector<std::uint32_t> sent_kilobytes;  // To everyone, in each whole second of the true clock from 0.
   std::map<int, std::int64_t> sent_bytes_by_peer_group;
-  std::int64_t remote_packet_count = 0;  // The media packets that it received from other sites.
+  std::map<int, std::int64_t> remote_packet_counts;  // The media packets from other sites, by stream index.
 };
 
 // Peer groups besides the indexes of the viewer groups.
@@ -114,6 +116,8 @@ struct ViewerProfile {
   int tcp_flow_count = 0;
   float path_loss = 0;  // This and the next are those of the mean path alone.
   RecordTime path_rtt{};
+  int stream_index = 0;  // Each switch begins another record.
+  bool follows_switch = false;
 };
 
 // Consecutive segment numbers.
@@ -204,6 +208,7 @@ struct PlayedContentRecord {
   // its commit.
   std::optional<MediaRange> media;
   bool is_end_of_stream = false;
+  int stream_index = 0;
 };
 
 enum class NodeRole : std::uint8_t { kPublisher, kSeeder, kViewer };
@@ -230,6 +235,7 @@ struct FaultRecord {
   std::optional<float> corrupt_ratio;  // From corrupt.
   std::optional<RecordTime> rtt;       // From set_link. A viewer's includes that of a mean path.
   int site_index = 0;
+  int stream_index = 0;  // Of a publisher.
 };
 
 struct RunRecords {
@@ -246,5 +252,8 @@ struct RunRecords {
   void add_records(RunRecords other);
   void add_announced_media(SegmentNumber segment, const MediaRange& media);
 };
+
+// Returns the records of each stream by its index. All have every seeder, with that stream's holdings.
+std::vector<RunRecords> split_by_stream(RunRecords records, std::size_t stream_count);
 
 }  // namespace braidcast

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace braidcast {
 namespace {
@@ -73,6 +74,23 @@ void RunTimeline::compute_pool_states() {
     pool_states_.push_back(state);
     pool_states_.back().demand += std::llround(compute_demand(0).bytes_per_second * count_relayed_copies(state));
   }
+}
+
+void RunTimeline::share_pool(std::span<RunTimeline> timelines) {
+  std::map<RecordTime, std::int64_t> demand_changes;
+  for (const RunTimeline& timeline : timelines) {
+    std::int64_t demand = 0;
+    for (const PoolState& state : timeline.pool_states_)
+      demand_changes[state.start_time] += state.demand - std::exchange(demand, state.demand);
+  }
+  std::vector<PoolState> states;
+  std::int64_t demand = 0;
+  for (const auto& [time, change] : demand_changes) {
+    PoolState& state = states.emplace_back(timelines.front().get_pool_states({time, time + RecordTime{1}}).front());
+    state.start_time = time;
+    state.demand = demand += change;
+  }
+  for (RunTimeline& timeline : timelines) timeline.pool_states_ = states;
 }
 
 std::span<const FaultRecord> RunTimeline::get_faults(NodeRole role, int index) const {

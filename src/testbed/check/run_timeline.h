@@ -65,6 +65,8 @@ class RunTimeline : public SegmentTable {
  public:
   // `config` and `records` must outlive the timeline.
   RunTimeline(const CheckConfig& config, const RunRecords& records);
+  // Gives the timeline of each stream of a run the demand of all of them.
+  static void share_pool(std::span<RunTimeline> timelines);
 
   [[nodiscard]] const CheckConfig& get_config() const { return config_; }
   [[nodiscard]] const RunRecords& get_records() const { return records_; }

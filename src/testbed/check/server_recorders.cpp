@@ -14,9 +14,13 @@ constexpr Duration kCapWindow = 1s;
 // Several windows of segments, so that junk with made-up numbers cannot grow the record without bound.
 constexpr std::size_t kMaxReceivedSegmentCount = 256;
 
-template <typename Record>
-Record* find_latest_record(std::vector<Record>& records, SegmentNumber segment) {
-  const auto record = std::ranges::find(records.rbegin(), records.rend(), segment, &Record::segment);
+auto match_holding(std::optional<int> stream_index, SegmentNumber segment) {
+  return
+      [=](const HoldingRecord& holding) { return holding.segment == segment && holding.stream_index == stream_index; };
+}
+
+NumberedSegmentRecord* find_latest_record(std::vector<NumberedSegmentRecord>& records, SegmentNumber segment) {
+  const auto record = std::ranges::find(records.rbegin(), records.rend(), segment, &NumberedSegmentRecord::segment);
   return record == records.rend() ? nullptr : &*record;
 }
 
@@ -44,7 +48,7 @@ bool PublisherRecorder::sample_segment(const Part& part) {
   const auto entry = observations_.find(header.segment);
   if (entry == observations_.end() || entry->second.has_sample) return false;
   const std::optional<SourcePosition> position =
-      collector_.get_config().source.locate_media(collector_.decrypt_media({.parts = {part.shared_from_this()}}));
+      source_.locate_media(collector_.decrypt_media(record_.stream_index, {.parts = {part.shared_from_this()}}));
   if (!position) return false;
   entry->second.sample_position = *position;
   entry->second.sample_offset = static_cast<std::int64_t>(header.part_index * kPartMediaSize);
@@ -55,14 +59,13 @@ bool PublisherRecorder::sample_segment(const Part& part) {
 std::int64_t PublisherRecorder::locate_segment(NumberedSegmentRecord& segment, std::int64_t end_offset) const {
   const ObservedSegment& observed = observations_.at(segment.segment);
   if (!observed.has_sample) return input_log_.find_latest_cut(observed.input_segment_count, end_offset);
-  const SourceStream& source = collector_.get_config().source;
   SourcePosition position{observed.sample_position.encoder, observed.sample_position.offset - observed.sample_offset};
-  if (source.overlaps_loop(source.compute_range(observed.sample_position, 1))) {
-    position.offset = input_log_.find_latest_occurrence(source, observed, end_offset).value_or(position.offset);
+  if (source_.overlaps_loop(source_.compute_range(observed.sample_position, 1))) {
+    position.offset = input_log_.find_latest_occurrence(source_, observed, end_offset).value_or(position.offset);
   }
   if (position.offset < 0) return 0;
   segment.media =
-      source.compute_range(position, observed.size > 0 ? observed.size : source.count_remaining_bytes(position));
+      source_.compute_range(position, observed.size > 0 ? observed.size : source_.count_remaining_bytes(position));
   return position.offset;
 }
 
@@ -70,7 +73,7 @@ std::int64_t PublisherRecorder::locate_segment(NumberedSegmentRecord& segment, s
 // unless it was withdrawn and got a new number later.
 PublisherRecord PublisherRecorder::get_record() const {
   PublisherRecord record = record_;
-  record.input_ranges = input_log_.list_ranges(collector_.get_config().source);
+  record.input_ranges = input_log_.list_ranges(source_);
   std::int64_t next_offset = INT64_MAX;
   const NumberedSegmentRecord* next = nullptr;
   for (auto segment = record.segments.rbegin(); segment != record.segments.rend(); ++segment) {
@@ -90,7 +93,7 @@ void PublisherRecorder::record_event(TrueTime time, const Event& event) {
     record_.segments.push_back({descriptor.segment, descriptor.epoch, descriptor.previous_epoch_last_segment});
     record_.segments.back().number_time = to_record_time(time);
     record_.segments.back().signed_ingest_time =
-        to_record_time(descriptor.ingest_time - collector_.get_config().stream_clock_origin);
+        to_record_time(descriptor.ingest_time - collector_.get_config(record_.stream_index).stream_clock_origin);
     observations_[descriptor.segment] = {{.input_segment_count = input_log_.get_segment_count()}};
   } else if (const auto* published = std::get_if<PublishedEvent>(&event)) {
     if (NumberedSegmentRecord* segment = find_latest_record(record_.segments, published->commit.descriptor.segment)) {
@@ -109,10 +112,12 @@ SeederRecorder::SeederRecorder(RecordCollector& collector, const SeederProfile& 
 
 void SeederRecorder::record_received(const Datagram& datagram, bool is_from_other_site) {
   const std::optional<PacketHeader> header = observe_media_header(datagram.payload);
-  if (!header) return;
-  record_.remote_packet_count += is_from_other_site ? 1 : 0;
-  if (received_segments_.size() > kMaxReceivedSegmentCount) received_segments_.erase(received_segments_.begin());
-  ReceivedSegment& segment = received_segments_[header->segment];
+  const std::optional<int> stream_index = header ? collector_.find_stream_index(header->stream) : std::nullopt;
+  if (!header || !stream_index) return;
+  if (is_from_other_site) ++record_.remote_packet_counts[*stream_index];
+  auto& segments = received_segments_[header->stream];
+  if (segments.size() > kMaxReceivedSegmentCount) segments.erase(segments.begin());
+  ReceivedSegment& segment = segments[header->segment];
   if (segment.missing_packets.size() <= header->part_index) {
     segment.missing_packets.resize(header->part_index + 1, ~PacketMask{0});
   }
@@ -147,33 +152,35 @@ void SeederRecorder::record_sent(TrueTime time, const Burst& burst, int peer_gro
 
 void SeederRecorder::record_event(TrueTime time, const Event& event) {
   if (const auto* stored = std::get_if<StoredEvent>(&event)) {
-    const ReceivedSegment& segment = received_segments_[stored->segment];
+    const ReceivedSegment& segment = received_segments_[stored->stream][stored->segment];
     const auto incomplete_part =
         std::ranges::find_if(segment.missing_packets, [](PacketMask mask) { return mask != 0; });
     if (std::countr_zero(segment.last_part_mask) < incomplete_part - segment.missing_packets.begin()) {
-      record_.holdings.push_back({stored->segment, to_record_time(time)});
+      record_.holdings.push_back(
+          {stored->segment, to_record_time(time), kNoRecordTime, collector_.find_stream_index(stored->stream).value()});
     } else {
       ++record_.refuted_claim_count;
     }
   } else if (const auto* evicted = std::get_if<EvictedEvent>(&event)) {
-    received_segments_.erase(evicted->segment);
-    if (HoldingRecord* holding = find_latest_record(record_.holdings, evicted->segment)) {
-      holding->end_time = std::min(holding->end_time, to_record_time(time));
-    }
+    received_segments_[evicted->stream].erase(evicted->segment);
+    const auto holding = std::find_if(record_.holdings.rbegin(), record_.holdings.rend(),
+                                      match_holding(collector_.find_stream_index(evicted->stream), evicted->segment));
+    if (holding != record_.holdings.rend()) holding->end_time = std::min(holding->end_time, to_record_time(time));
   }
 }
 
-int SeederRecorder::get_part_count(SegmentNumber segment) const {
-  const auto entry = received_segments_.find(segment);
-  if (entry == received_segments_.end() || entry->second.last_part_mask == 0) return 0;
+int SeederRecorder::get_part_count(StreamNumber stream, SegmentNumber segment) const {
+  const auto& segments = received_segments_.at(stream);
+  const auto entry = segments.find(segment);
+  if (entry == segments.end() || entry->second.last_part_mask == 0) return 0;
   return std::countr_zero(entry->second.last_part_mask) + 1;
 }
 
-void SeederRecorder::record_audit(SegmentNumber segment, bool is_served) {
+void SeederRecorder::record_audit(StreamNumber stream, SegmentNumber segment, bool is_served) {
   ++record_.audit_count;
   if (is_served) return;
   ++record_.refuted_claim_count;
-  std::erase_if(record_.holdings, [segment](const HoldingRecord& holding) { return holding.segment == segment; });
+  std::erase_if(record_.holdings, match_holding(collector_.find_stream_index(stream), segment));
 }
 
 SeederRecord SeederRecorder::get_record(TrueTime time) const {

@@ -16,8 +16,8 @@ DataSize compute_burst_ip_size(const Burst& burst);
 class PublisherRecorder {
  public:
   // `input_log` must outlive the recorder, and have each input before the publisher does.
-  PublisherRecorder(RecordCollector& collector, int index, const InputLog& input_log)
-      : collector_(collector), input_log_(input_log), record_{.index = index} {}
+  PublisherRecorder(RecordCollector& collector, int index, const InputLog& input_log, int stream_index = 0)
+      : collector_(collector), input_log_(input_log), record_{.index = index, .stream_index = stream_index} {}
 
   // Returns whether `burst` has shown for the first time which media a segment holds.
   bool record_sent(const Burst& burst);
@@ -39,6 +39,7 @@ class PublisherRecorder {
   RecordCollector& collector_;
   const InputLog& input_log_;
   PublisherRecord record_;
+  const SourceStream& source_ = collector_.get_config(record_.stream_index).source;
   absl::flat_hash_map<SegmentNumber, ObservedSegment> observations_;  // Of each segment that it numbered.
 };
 
@@ -51,9 +52,9 @@ class SeederRecorder {
   void record_sent(TrueTime time, const Burst& burst, int peer_group);
   void record_event(TrueTime time, const Event& event);
   // By the packets that it received; 0 if none was of the last part.
-  [[nodiscard]] int get_part_count(SegmentNumber segment) const;
+  [[nodiscard]] int get_part_count(StreamNumber stream, SegmentNumber segment) const;
   // From AuditedSeeder. A failed audit voids the claim from its start.
-  void record_audit(SegmentNumber segment, bool is_served);
+  void record_audit(StreamNumber stream, SegmentNumber segment, bool is_served);
 
   // Returns the record as if the process ended at `time`.
   [[nodiscard]] SeederRecord get_record(TrueTime time) const;
@@ -72,7 +73,7 @@ class SeederRecorder {
 
   RecordCollector& collector_;
   SeederRecord record_;
-  std::map<SegmentNumber, ReceivedSegment> received_segments_;
+  std::map<StreamNumber, std::map<SegmentNumber, ReceivedSegment>> received_segments_;
   std::deque<SentBurst> sliding_window_;
   DataSize sliding_window_size_;
   TrueTime next_violation_time_ = TrueTime::min();

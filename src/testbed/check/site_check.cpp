@@ -19,8 +19,11 @@ struct Holder {
 };
 using HoldersBySegment = absl::flat_hash_map<SegmentNumber, std::vector<Holder>>;
 
+// Of several streams, the report has the worst.
 void add_limited_diagnostic(const char* name, double value, std::optional<double> limit, Report& report) {
-  report.diagnostics[fmt::format("sites/{}", name)] = value;
+  double& worst_value = report.diagnostics[fmt::format("sites/{}", name)];
+  if (value <= worst_value) return;
+  worst_value = value;
   if (limit && value > *limit)
     report.exceeded_limits.push_back(fmt::format("sites: {} is {:.4g}; max_{} is {:g}", name, value, name, *limit));
 }
@@ -34,11 +37,13 @@ void check_copies(const RunTimeline& timeline, const CheckedSites& sites, Report
   double total_count = 0;
   double max_count = 0;
   for (const SeederRecord& seeder : timeline.get_records().seeders) {
-    const double count = static_cast<double>(seeder.remote_packet_count) / published_packet_count;
+    const auto entry = seeder.remote_packet_counts.find(timeline.get_config().stream_index);
+    if (entry == seeder.remote_packet_counts.end()) continue;
+    const double count = static_cast<double>(entry->second) / published_packet_count;
     total_count += count;
     max_count = std::max(max_count, copy_counts[sites.seeder_group_sites.at(seeder.profile.group_index)] += count);
   }
-  report.diagnostics["sites/copies_between_sites"] = total_count;
+  add_limited_diagnostic("copies_between_sites", total_count, std::nullopt, report);
   add_limited_diagnostic("copies_per_site", max_count, sites.limits.max_copies_per_site, report);
 }
 
@@ -115,7 +120,10 @@ void check_site_redundancy(const RunTimeline& timeline, const CheckedSites& site
         fmt::format("segment {} was published with all holders in site {:?}, although site {:?} kept up",
                     segment.segment, holder_counts.begin()->first, steady_counts.begin()->first));
   }
-  if (min_surviving_count) report.diagnostics["sites/min_holders_after_site_loss"] = *min_surviving_count;
+  if (!min_surviving_count) return;
+  double& lowest_count =
+      report.diagnostics.try_emplace("sites/min_holders_after_site_loss", *min_surviving_count).first->second;
+  lowest_count = std::min<double>(lowest_count, *min_surviving_count);
 }
 
 }  // namespace

@@ -44,6 +44,7 @@ void record_commit(ByteView payload, RecordCollector& collector) {
 
 ViewerRecorder::ViewerRecorder(RecordCollector& collector, const ViewerProfile& profile, TrueTime join_time)
     : collector_(collector),
+      config_(collector.get_config(profile.stream_index)),
       totals_(collector.get_records().group_totals[profile.group_index]),
       record_{.profile = profile, .join_time = to_record_time(join_time)},
       request_meter_(collector, profile.index),
@@ -52,7 +53,7 @@ ViewerRecorder::ViewerRecorder(RecordCollector& collector, const ViewerProfile& 
 void ViewerRecorder::record_received(TrueTime time, const Datagram& datagram) {
   received_bytes_ += static_cast<std::int64_t>(datagram.payload.size()) + datagram.source.get_header_size().bytes;
   if (is_media_packet(datagram.payload)) return record_media(to_record_time(time), datagram.source);
-  if (!collector_.get_config().observes_servers) {
+  if (!config_.observes_servers) {
     record_clock(time, datagram.payload);
     if (record_.played_runs.empty()) record_commit(datagram.payload, collector_);
   }
@@ -138,26 +139,25 @@ void ViewerRecorder::record_event(TrueTime time, const Event& event) {
 }
 
 void ViewerRecorder::record_play(TrueTime time, const Segment& segment) {
-  const CheckConfig& config = collector_.get_config();
   ViolationLog& violations = collector_.get_records().violations;
   const SegmentNumber number = segment.commit.descriptor.segment;
   const RecordTime record_time = to_record_time(time);
 
-  PlayedContentRecord& content = collector_.identify_content(segment);
+  PlayedContentRecord& content = collector_.identify_content(record_.profile.stream_index, segment);
   ++content.play_count;
   content.earliest_play_time = std::min(content.earliest_play_time, time);
   content.latest_play_time = std::max(content.latest_play_time, time);
   if (const SegmentDescriptor& descriptor = segment.commit.descriptor; descriptor.epoch == clock_epoch_) {
     content.estimated_deadline = std::min(content.estimated_deadline,
-                                          to_record_time(descriptor.ingest_time - clock_origin_ + config.live_delay));
+                                          to_record_time(descriptor.ingest_time - clock_origin_ + config_.live_delay));
   }
   // check_promises compares `latest_play_time` with the source's own ingest time, in case the commit's is wrong.
-  const Duration delay = time - (segment.commit.descriptor.ingest_time - config.stream_clock_origin);
-  if (config.observes_servers && delay > config.live_delay + config.clock_tolerance) {
+  const Duration delay = time - (segment.commit.descriptor.ingest_time - config_.stream_clock_origin);
+  if (config_.observes_servers && delay > config_.live_delay + config_.clock_tolerance) {
     ++content.late_play_count;
     violations.add_violation(Promise::kLiveEdge, record_time,
                              fmt::format("viewer {} played segment {} {:.1f} ms after its deadline",
-                                         record_.profile.index, number, to_milliseconds(delay - config.live_delay)));
+                                         record_.profile.index, number, to_milliseconds(delay - config_.live_delay)));
   }
 
   if (number <= get_last_played_segment()) {
@@ -172,7 +172,7 @@ void ViewerRecorder::record_play(TrueTime time, const Segment& segment) {
   ++totals_.active_sender_counts[active_sender_count_];
 
   // In a loop, the bytes do not tell their media time.
-  if (content.media && !content.media->is_empty() && !config.source.overlaps_loop(*content.media))
+  if (content.media && !content.media->is_empty() && !config_.source.overlaps_loop(*content.media))
     record_stall(time, *content.media);
 }
 

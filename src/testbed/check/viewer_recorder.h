@@ -37,6 +37,7 @@ class ViewerRecorder {
   [[nodiscard]] SegmentNumber get_last_played_segment() const;
 
   RecordCollector& collector_;
+  const CheckConfig& config_;
   GroupTotals& totals_;
   std::int64_t received_bytes_ = 0;
   std::vector<SenderSpan> open_spans_;  // The latest sender first.

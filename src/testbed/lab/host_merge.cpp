@@ -65,8 +65,10 @@ void add_host_fault(const LabLayout& layout, TimeInterval interval, bool include
     for (const NodeIndex node : layout.list_nodes(range, host.plan.host_index)) {
       const NodeRole role = world.get_node(node).role;
       if (role == NodeRole::kViewer && !includes_viewers) continue;
-      host.records.faults.push_back(
-          {interval.start_time, interval.end_time, role, static_cast<int>(node - range.begin)});
+      const int index =
+          role == NodeRole::kPublisher ? world.get_node(node).group_index : static_cast<int>(node - range.begin);
+      host.records.faults.push_back({interval.start_time, interval.end_time, role, index});
+      host.records.faults.back().stream_index = world.get_node(node).stream_index;
     }
   }
 }
@@ -181,10 +183,13 @@ Report merge_host_records(std::vector<HostRecords> hosts) {
     return count;
   };
 
-  CheckConfig config = layout.get_check_config();
-  config.unobserved_seeder_count = count_missing_nodes(world.get_seeders());
-  config.observes_servers = count_missing_nodes(world.get_publishers()) == 0;
-  Report report = check_promises(config, std::move(records));
+  std::vector<CheckConfig> configs = layout.list_check_configs();
+  for (CheckConfig& each : configs) {
+    each.unobserved_seeder_count = count_missing_nodes(world.get_seeders());
+    each.observes_servers = count_missing_nodes(world.get_publishers()) == 0;
+  }
+  const CheckConfig& config = configs.front();
+  Report report = check_promises(configs, std::move(records));
   report.title = fmt::format("{}, seed {}, real processes on {}", world.get_scenario().name, world.get_scenario().seed,
                              host_count == 1 ? "one machine" : fmt::format("{} hosts", host_count));
   add_usage(hosts, world.get_stream_duration(), report);

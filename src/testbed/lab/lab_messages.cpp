@@ -64,12 +64,13 @@ BRAIDCAST_SERIALIZE(ViolationLog, counts, impossible_counts, examples)
 BRAIDCAST_SERIALIZE(MediaRange, start_time, end_time, encoder, is_keyframe)
 BRAIDCAST_SERIALIZE(NumberedSegmentRecord, segment, epoch, previous_epoch_last_segment, media, publish_time,
                     media_sha256, size_bytes, number_time, signed_ingest_time)
-BRAIDCAST_SERIALIZE(PublisherRecord, segments, sent_bytes, index, finish_time, input_ranges)
+BRAIDCAST_SERIALIZE(PublisherRecord, segments, sent_bytes, index, finish_time, input_ranges, stream_index)
 BRAIDCAST_SERIALIZE(SeederProfile, index, group_index, endpoint, upload_cap, uplink_rate, loss, rtt)
-BRAIDCAST_SERIALIZE(HoldingRecord, segment, start_time, end_time)
+BRAIDCAST_SERIALIZE(HoldingRecord, segment, start_time, end_time, stream_index)
 BRAIDCAST_SERIALIZE(SeederRecord, profile, start_time, end_time, holdings, audit_count, refuted_claim_count,
-                    sent_kilobytes, sent_bytes_by_peer_group, remote_packet_count)
-BRAIDCAST_SERIALIZE(ViewerProfile, index, group_index, downlink_rate, loss, rtt, tcp_flow_count, path_loss, path_rtt)
+                    sent_kilobytes, sent_bytes_by_peer_group, remote_packet_counts)
+BRAIDCAST_SERIALIZE(ViewerProfile, index, group_index, downlink_rate, loss, rtt, tcp_flow_count, path_loss, path_rtt,
+                    stream_index, follows_switch)
 BRAIDCAST_SERIALIZE(SegmentRun, first, count)
 BRAIDCAST_SERIALIZE(KnownSegment, segment, learn_time)
 BRAIDCAST_SERIALIZE(SkipRecord, segment, report_time, reason, duration, previous_played_segment)
@@ -81,9 +82,10 @@ BRAIDCAST_SERIALIZE(ViewerRecord, profile, join_time, end_time, planned_end_time
                     tcp_share_ratio)
 BRAIDCAST_SERIALIZE(GroupTotals, played_bytes, offered_bytes, active_sender_counts)
 BRAIDCAST_SERIALIZE(PlayedContentRecord, segment, epoch, media_sha256, earliest_play_time, latest_play_time, play_count,
-                    late_play_count, previous_epoch_last_segment, estimated_deadline, media, is_end_of_stream)
+                    late_play_count, previous_epoch_last_segment, estimated_deadline, media, is_end_of_stream,
+                    stream_index)
 BRAIDCAST_SERIALIZE(FaultRecord, start_time, end_time, role, index, effect, link_rate, loss, process_state,
-                    corrupt_ratio, rtt, site_index)
+                    corrupt_ratio, rtt, site_index, stream_index)
 BRAIDCAST_SERIALIZE(TimeInterval, start_time, end_time)
 BRAIDCAST_SERIALIZE(ScenarioOverrides, seed, scale, duration_s, policy)
 BRAIDCAST_SERIALIZE(LinkProfile, uplink, downlink, queue_limit, downlink_queue_type, loss_ratio, loss_burst_packets,

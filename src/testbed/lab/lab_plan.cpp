@@ -8,9 +8,6 @@
 namespace braidcast {
 namespace {
 
-// The publisher's and the standby's come first.
-constexpr int kFirstSeederPortOffset = 2;
-
 Scenario parse_planned_scenario(const LabPlan& plan) {
   Scenario scenario = parse_scenario(plan.scenario_text, plan.scenario_name);
   scenario.traces = parse_trace_files(plan.trace_texts);
@@ -32,14 +29,15 @@ LabLayout::LabLayout(LabPlan plan)
   }
 }
 
-CheckConfig LabLayout::get_check_config() const {
-  CheckConfig config = make_check_config(world_, StreamTime{plan_.start_unix_time});
-  config.clock_tolerance = plan_.clock_tolerance;
-  return config;
+std::vector<CheckConfig> LabLayout::list_check_configs() const {
+  std::vector<CheckConfig> configs = make_check_configs(world_, StreamTime{plan_.start_unix_time});
+  for (CheckConfig& config : configs) config.clock_tolerance = plan_.clock_tolerance;
+  return configs;
 }
 
 int LabLayout::get_host_index(NodeIndex node) const {
-  if (world_.get_publishers().contains_node(node)) return static_cast<int>(node) % plan_.host_count;
+  if (world_.get_publishers().contains_node(node))
+    return static_cast<int>(node) % (plan_.has_dedicated_publisher ? get_dedicated_host_count() : plan_.host_count);
   const NodeRange range = world_.get_seeders().contains_node(node) ? world_.get_seeders() : world_.get_viewers();
   return get_dedicated_host_count() + static_cast<int>(node - range.begin) % get_shared_host_count();
 }
@@ -53,19 +51,20 @@ std::vector<NodeIndex> LabLayout::list_nodes(NodeRange range, int host_index) co
 }
 
 int LabLayout::get_port_count() const {
-  return kFirstSeederPortOffset + (static_cast<int>(world_.get_seeders().get_size()) - 1) / get_shared_host_count() + 1;
+  return get_seeder_port_offset() + (static_cast<int>(world_.get_seeders().get_size()) - 1) / get_shared_host_count() +
+         1;
 }
 
 Endpoint LabLayout::get_server_endpoint(NodeIndex server) const {
   const NodeRange seeders = world_.get_seeders();
   const NodeIndex port_offset =
-      server < seeders.begin ? server : kFirstSeederPortOffset + (server - seeders.begin) / get_shared_host_count();
+      server < seeders.begin ? server : get_seeder_port_offset() + (server - seeders.begin) / get_shared_host_count();
   return {plan_.hosts.at(get_host_index(server)).address, static_cast<std::uint16_t>(plan_.base_port + port_offset)};
 }
 
-std::vector<Endpoint> LabLayout::list_publisher_endpoints() const {
+std::vector<Endpoint> LabLayout::list_endpoints(std::span<const NodeIndex> servers) const {
   std::vector<Endpoint> endpoints;
-  for (NodeIndex node = 0; node < world_.get_publishers().end; ++node) endpoints.push_back(get_server_endpoint(node));
+  for (const NodeIndex node : servers) endpoints.push_back(get_server_endpoint(node));
   return endpoints;
 }
 

@@ -32,7 +32,7 @@ class LabLayout {
 
   [[nodiscard]] const LabPlan& get_plan() const { return plan_; }
   [[nodiscard]] const World& get_world() const { return world_; }
-  [[nodiscard]] CheckConfig get_check_config() const;
+  [[nodiscard]] std::vector<CheckConfig> list_check_configs() const;
   // After the last deadline, viewers have time to report a skip.
   [[nodiscard]] TrueTime get_end_time() const { return world_.compute_end_time(); }
   // What read_clock() returns on this machine at true time 0.
@@ -44,7 +44,7 @@ class LabLayout {
 
   // The rest requires the plan's `hosts`.
   [[nodiscard]] Endpoint get_server_endpoint(NodeIndex server) const;
-  [[nodiscard]] std::vector<Endpoint> list_publisher_endpoints() const;
+  [[nodiscard]] std::vector<Endpoint> list_endpoints(std::span<const NodeIndex> servers) const;
   // The address to bind. A loopback address stands for a machine of its own; otherwise it is the wildcard, because
   // the address that other machines use may belong to a NAT.
   [[nodiscard]] Endpoint get_local_endpoint(std::uint16_t port) const;
@@ -53,7 +53,11 @@ class LabLayout {
 
  private:
   [[nodiscard]] int get_dedicated_host_count() const {
-    return plan_.has_dedicated_publisher ? static_cast<int>(world_.get_publishers().get_size()) : 0;
+    return plan_.has_dedicated_publisher ? std::min(static_cast<int>(world_.get_publishers().end), 2) : 0;
+  }
+  // The publishers' ports come first.
+  [[nodiscard]] int get_seeder_port_offset() const {
+    return std::max(static_cast<int>(world_.get_publishers().end), 2);
   }
   [[nodiscard]] int get_shared_host_count() const { return plan_.host_count - get_dedicated_host_count(); }
 

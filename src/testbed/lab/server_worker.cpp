@@ -67,16 +67,17 @@ class SeederWorker : public ServerWorker {
         node_(command.node),
         config_{.key = derive_seeder_key(context.get_world().derive_publisher_key()),
                 .entropy = generate_secret(),
-                .publishers = context.get_layout().list_publisher_endpoints(),
+                .publishers = context.get_layout().list_endpoints(context.get_world().list_default_publishers()),
                 .advertised_endpoint = context.get_layout().get_server_endpoint(command.node),
                 .upload_cap = context.get_world().get_node(command.node).upload_cap,
                 .unix_time_offset = read_unix_time_offset(),
-                .site = compute_site_id(context.get_world().get_configured_site(command.node))},
+                .site = compute_site_id(context.get_world().get_configured_site(command.node)),
+                .peers = context.get_layout().list_endpoints(context.get_world().list_peer_seeders())},
         recorder_(context.get_collector(),
                   make_seeder_profile(context.get_world(), command.node, config_.advertised_endpoint),
                   read_true_time()),
-        seeder_([this](NodeOutput& output) { return std::make_unique<Seeder>(config_, output); }, config_.key,
-                recorder_, *this) {
+        seeder_([this](NodeOutput& output) { return std::make_unique<Seeder>(config_, output); },
+                derive_seeder_keys(context.get_world()), recorder_, *this) {
     start_node(seeder_);
   }
 
@@ -107,10 +108,11 @@ class PublisherWorker : public ServerWorker {
  public:
   PublisherWorker(WorkerContext& context, const WorkerCommand& command)
       : ServerWorker(context, command),
+        profile_(context.get_world().get_node(command.node)),
+        source_(context.get_collector().get_config(profile_.stream_index).source),
         state_(command.publisher_state),
-        feed_(create_input(context.get_collector().get_config().source,
-                           {static_cast<int>(command.node), read_true_time()})),
-        recorder_(context.get_collector(), static_cast<int>(command.node), feed_->get_log()),
+        feed_(create_input(source_, {profile_.group_index, read_true_time()})),
+        recorder_(context.get_collector(), profile_.group_index, feed_->get_log(), profile_.stream_index),
         has_lost_feed_(command.condition.has_lost_feed),
         input_timer_(context.get_loop(), [this] { host.call_node([this](TimePoint now) { deliver_input(now); }); }),
         publisher_(make_config(command.node), *this) {
@@ -125,10 +127,10 @@ class PublisherWorker : public ServerWorker {
 
  private:
   PublisherConfig make_config(NodeIndex node) {
-    PublisherConfig config = make_publisher_config(get_context().get_world(), node,
-                                                   get_context().get_collector().get_config().source, state_);
+    PublisherConfig config = make_publisher_config(get_context().get_world(), node, source_, state_);
     config.entropy = generate_secret();
     config.unix_time_offset = read_unix_time_offset();
+    config.seeders = get_context().get_layout().list_endpoints(get_context().get_world().list_peer_seeders());
     return config;
   }
 
@@ -156,6 +158,8 @@ class PublisherWorker : public ServerWorker {
       send_snapshot();
   }
 
+  const NodeProfile& profile_;
+  const SourceStream& source_;
   PublisherState state_;
   std::unique_ptr<ScenarioInput> feed_;
   PublisherRecorder recorder_;

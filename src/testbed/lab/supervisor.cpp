@@ -12,6 +12,7 @@
 #include "testbed/lab/records_file.h"
 #include "testbed/lab/worker_handle.h"
 #include "testbed/scenario/check_inputs.h"
+#include "testbed/scenario/stream_choice.h"
 
 namespace braidcast {
 namespace {
@@ -57,7 +58,14 @@ class Supervisor {
     for (const NodeIndex server : servers) {
       const UdpSocket probe({.local_endpoint = layout_.get_local_endpoint(layout_.get_server_endpoint(server).port)});
     }
-    for (const NodeIndex server : servers) start_node(server, read_true_time());
+    for (const NodeIndex server : servers) {
+      if (const Duration start_time = world_.get_server_start_time(server); start_time > -kWarmUpDuration) {
+        node_workers_[server] = nullptr;
+        joins_.emplace(start_time, server);
+      } else {
+        start_node(server, read_true_time());
+      }
+    }
     start_viewer_workers();
     log_info("host {} of {} runs {} servers and {} viewers; the stream starts in {:.1f} s", host_.plan.host_index,
              host_.plan.host_count, servers.size(), node_workers_.size() - servers.size(),
@@ -103,7 +111,7 @@ class Supervisor {
                                   ? add_worker({Kind::kSetCondition, viewer}, fmt::format("viewers {}", index))
                                   : node_workers_.at(viewers[index - process_count]);
       const NodeProfile& profile = world_.get_node(viewer);
-      joins_.emplace(profile.join_time, viewer);
+      for (const StreamChoice& choice : list_stream_choices(world_, viewer)) joins_.emplace(choice.start_time, viewer);
       if (profile.return_time > profile.join_time) joins_.emplace(profile.return_time, viewer);
     }
   }
@@ -119,7 +127,7 @@ class Supervisor {
         command.publisher_state = worker->get_snapshot().publisher_state;
       }
       worker = add_worker(command, world_.format_node(node));
-    } else if (world_.get_node(node).is_watching(command.start_time)) {
+    } else if (world_.get_node(node).is_watching(command.start_time) && !schedule_.has_fault(node, ends_process)) {
       command.bootstrap_seeders = schedule_.draw_bootstrap_seeders(node);
       worker->send_command(command);
     }
@@ -184,8 +192,8 @@ class Supervisor {
     } else if (change.action == FaultAction::kRebind) {
       command.kind = Kind::kRebind;
     }
-    WorkerHandle& worker = *node_workers_.at(change.node);
-    is_viewer || signal == 0 ? worker.send_command(command) : worker.send_signal(signal);
+    if (WorkerHandle* worker = node_workers_.at(change.node))
+      is_viewer || signal == 0 ? worker->send_command(command) : worker->send_signal(signal);
   }
 
   void run_tick() {
@@ -260,9 +268,9 @@ class Supervisor {
   Timer tick_timer_;
   Timer finish_timer_;
   SignalWatcher signal_watcher_;
-  HostRecords host_;                                    // Without the workers' records.
-  std::vector<std::unique_ptr<WorkerHandle>> workers_;  // Also those that have ended.
-  absl::flat_hash_map<NodeIndex, WorkerHandle*> node_workers_;
+  HostRecords host_;                                            // Without the workers' records.
+  std::vector<std::unique_ptr<WorkerHandle>> workers_;          // Also those that have ended.
+  absl::flat_hash_map<NodeIndex, WorkerHandle*> node_workers_;  // Null until a later stream's publisher starts.
   absl::flat_hash_map<NodeIndex, DataRate> send_rates_;
   std::multimap<TrueTime, NodeIndex> joins_;
   CpuTicks cpu_ticks_ = read_cpu_ticks();

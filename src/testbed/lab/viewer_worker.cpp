@@ -2,6 +2,7 @@
 #include "testbed/lab/recorded_node.h"
 #include "testbed/lab/worker.h"
 #include "testbed/scenario/check_inputs.h"
+#include "testbed/scenario/stream_choice.h"
 #include "testbed/sim/node_clock_model.h"
 #include "viewer/viewer.h"
 
@@ -61,9 +62,11 @@ class LabViewer : public ViewerSocket, private RecordedNode {
       : ViewerSocket(context, command.node, make_link_config(context, command), std::move(handle_event)),
         RecordedNode(link, context.get_layout().get_start_time()),
         profile_(context.get_world().get_node(command.node)),
-        exit_time_(profile_.find_exit_time(command.start_time)),
+        exit_time_(std::min(profile_.find_exit_time(command.start_time),
+                            find_stream_choice(context.get_world(), command.node, command.start_time).end_time)),
         planned_end_time_(std::min(exit_time_, context.get_layout().get_end_time())),
-        recorder_(context.get_collector(), make_viewer_profile(context.get_world(), command.node), command.start_time),
+        recorder_(context.get_collector(), make_viewer_profile(context.get_world(), command.node, command.start_time),
+                  command.start_time),
         machine_(*this, context.get_layout().get_start_time(), profile_),
         viewer_(make_viewer_config(context, command, token), machine_),
         exit_timer_(context.get_loop(), [this] { host.begin_shutdown(); }) {
@@ -82,6 +85,7 @@ class LabViewer : public ViewerSocket, private RecordedNode {
     is_paused_ = is_paused;
     host.call_node([&](TimePoint /*now*/) { machine_.set_paused(is_paused); });
   }
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
   void set_restart_time(TrueTime time) { planned_end_time_ = std::min(planned_end_time_, time); }
 
   void add_to_snapshot(WorkerSnapshot& snapshot) {
@@ -150,7 +154,7 @@ class LabViewer : public ViewerSocket, private RecordedNode {
 class ViewerWorker : public Worker {
  public:
   explicit ViewerWorker(WorkerContext& context)
-      : context_(context), token_(issue_viewer_token(context.get_world().derive_publisher_key(), 0, 0)) {}
+      : context_(context), tokens_(context.get_world().issue_viewer_tokens(/*token_id=*/0)) {}
 
   void execute_command(const WorkerCommand& command) override {
     using Kind = WorkerCommand::Kind;
@@ -176,17 +180,21 @@ class ViewerWorker : public Worker {
 
  private:
   void start_viewer(const WorkerCommand& command) {
+    // At a switch of streams, this command may precede the exit timer of the running viewer.
+    if (const auto running = viewers_.find(command.node); running != viewers_.end())
+      running->second->host.begin_shutdown();
     remove_viewer(command.node);
+    const int stream_index = find_stream_choice(context_.get_world(), command.node, command.start_time).stream_index;
     raise_descriptor_limit(viewers_.size() + 1);
     const auto handle_event = [this, node = command.node](const Event& event) {
       context_.log_event(node, event);
       if (!std::holds_alternative<FinishedEvent>(event)) return;
-      context_.get_loop().post_task([this, node, viewer = viewers_.at(node).get()] {
-        if (const auto entry = viewers_.find(node); entry != viewers_.end() && entry->second.get() == viewer)
+      context_.get_loop().post_task([this, node] {
+        if (const auto entry = viewers_.find(node); entry != viewers_.end() && entry->second->has_ended())
           remove_viewer(node);
       });
     };
-    viewers_[command.node] = std::make_unique<LabViewer>(context_, command, token_, handle_event);
+    viewers_[command.node] = std::make_unique<LabViewer>(context_, command, tokens_[stream_index], handle_event);
   }
 
   void remove_viewer(NodeIndex node) {
@@ -198,7 +206,7 @@ class ViewerWorker : public Worker {
   }
 
   WorkerContext& context_;
-  ViewerToken token_;
+  std::vector<ViewerToken> tokens_;  // By stream index.
   std::map<NodeIndex, std::unique_ptr<LabViewer>> viewers_;
 };
 

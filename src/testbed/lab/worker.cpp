@@ -3,6 +3,8 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include <numeric>
+
 #include "common/error.h"
 #include "runtime/logging/log.h"
 #include "runtime/loop/signal_watcher.h"
@@ -38,7 +40,7 @@ WorkerContext::WorkerContext(const LabLayout& layout, NodeRole role, MessageChan
     : layout_(layout),
       channel_(channel),
       loop_(get_poll_interval(layout, role)),
-      collector_(layout.get_check_config()),
+      collector_(layout.list_check_configs()),
       usage_{.role = role} {
   for (NodeIndex node = 0; node < get_world().get_seeders().end; ++node)
     servers_[layout.get_server_endpoint(node)] = node;
@@ -50,6 +52,8 @@ std::optional<NodeIndex> WorkerContext::find_server(const Endpoint& endpoint) co
 }
 
 EmulatedLinkConfig WorkerContext::make_link_config(NodeIndex node, const NodeCondition& condition) {
+  std::vector<NodeIndex> publishers(get_world().get_publishers().end);
+  std::iota(publishers.begin(), publishers.end(), 0);
   std::vector<Endpoint> other_site_servers;
   if (get_world().get_node(node).site_index != 0) {
     for (const auto& [endpoint, server] : servers_) {
@@ -64,7 +68,7 @@ EmulatedLinkConfig WorkerContext::make_link_config(NodeIndex node, const NodeCon
           .seed = get_world().derive_seed(RandomPurpose::kPacket, node, read_true_time() / 1s),
           .polling_delay = get_poll_interval(layout_, usage_.role) / 2,
           .replays_timeouts = usage_.role == NodeRole::kSeeder && layout_.get_plan().poll_interval > kMaxSeederLateness,
-          .publishers = layout_.list_publisher_endpoints(),
+          .publishers = layout_.list_endpoints(publishers),
           .other_site_servers = std::move(other_site_servers),
           .find_path = find_path,
           .observe_arrival = std::bind_front(&WorkerContext::record_arrival, this)};

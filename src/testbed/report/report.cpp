@@ -95,6 +95,7 @@ std::string format_report_json(const Report& report) {
   json["groups"] = Json::object();
   for (const auto& [name, metrics] : report.groups)
     json["groups"][name] = convert_metrics(metrics, report.observes_servers);
+  for (const auto& [name, metrics] : report.streams) json["streams"][name] = convert_metrics(metrics, false);
   json["diagnostics"] = Json::object();
   for (const auto& [key, value] : report.diagnostics) {
     Json* node = &json["diagnostics"];

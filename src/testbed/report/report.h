@@ -70,6 +70,7 @@ struct Report {
   bool observes_servers = true;
   ViewerMetrics total;
   std::map<std::string, ViewerMetrics> groups;
+  std::map<std::string, ViewerMetrics> streams;  // The named ones.
   ViolationLog violations;
   std::vector<std::string> exceeded_limits;  // The driver may add other reasons for which the run fails.
   std::vector<std::string> notes;            // What a reader must know to judge the run.

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "testbed/scenario/stream_choice.h"
+
 namespace braidcast {
 namespace {
 
@@ -20,7 +22,7 @@ float combine_losses(const LinkProfile& link, const PathProfile& path) {
 }
 
 FaultRecord::ProcessState get_process_state(FaultAction action) {
-  if (action == FaultAction::kKill || action == FaultAction::kStop) return FaultRecord::ProcessState::kEnded;
+  if (ends_process(action)) return FaultRecord::ProcessState::kEnded;
   return action == FaultAction::kPause ? FaultRecord::ProcessState::kPaused : FaultRecord::ProcessState::kRunning;
 }
 
@@ -31,7 +33,7 @@ int get_role_index(const World& world, NodeIndex node) {
     case NodeRole::kViewer:
       return static_cast<int>(node - world.get_viewers().begin);
     default:
-      return static_cast<int>(node);
+      return world.get_node(node).group_index;
   }
 }
 
@@ -44,39 +46,43 @@ void equalize_loop_sizes(const EncoderPeriod& period, std::vector<std::int64_t>&
   std::fill(sizes.begin() + first_index, sizes.begin() + end_index, frame_size * kSourceFramesPerSegment);
 }
 
-SourceStream make_source_stream(const World& world) {
-  const Scenario& scenario = world.get_scenario();
-  const StreamSettings& stream = scenario.stream;
-  std::vector<std::int64_t> sizes(std::chrono::ceil<std::chrono::seconds>(world.get_stream_duration()).count());
+SourceStream make_source_stream(const World& world, int stream_index) {
+  const StreamPlan& plan = world.get_streams()[stream_index];
+  const StreamSettings& stream = plan.stream;
+  std::vector<std::int64_t> sizes(std::chrono::ceil<std::chrono::seconds>(world.compute_duration(plan)).count());
   for (std::size_t index = 0; index < sizes.size(); ++index) {
-    Random random(world.derive_seed(RandomPurpose::kStream, index));
+    Random random(world.derive_seed(RandomPurpose::kStream, index, stream_index));
     const double factor = random.draw_between(1 - stream.size_variation, 1 + stream.size_variation) *
                           (index < stream.size_factors.size() ? stream.size_factors[index] : 1);
     sizes[index] = std::max(SourceStream::kMinSegmentSize,
                             (DataRate::from_kbps(stream.bitrate_kbps * factor) * kSourceSegmentDuration).bytes);
   }
   for (const EncoderPeriod& period : stream.encoder_periods) equalize_loop_sizes(period, sizes);
-  const Duration offset = world.draw_standby_offset();
+  const Duration offset = world.draw_standby_offset(stream_index);
+  const Duration start_time = from_seconds(plan.start_s);
   return {sizes,
           {.segments_per_keyframe = stream.keyframe_interval_s,
-           .has_independent_encoders = scenario.publisher.has_independent_encoders,
-           .feed_delays = {std::max(-offset, 0us), std::max(offset, 0us)},
-           .queue_duration = from_seconds(scenario.publisher.input_queue_s),
+           .has_independent_encoders = plan.publisher.has_independent_encoders,
+           .feed_delays = {start_time + std::max(-offset, 0us), start_time + std::max(offset, 0us)},
+           .queue_duration = from_seconds(plan.publisher.input_queue_s),
            .periods = stream.encoder_periods,
            .is_file = stream.is_file}};
 }
 
 }  // namespace
 
-CheckConfig make_check_config(const World& world, StreamTime stream_clock_origin) {
+CheckConfig make_check_config(const World& world, StreamTime stream_clock_origin, int stream_index) {
   const Scenario& scenario = world.get_scenario();
-  CheckConfig config{.live_delay = world.get_live_delay(),
-                     .media_rate = DataRate::from_kbps(scenario.stream.bitrate_kbps),
-                     .source = make_source_stream(world),
-                     .content_secret = derive_content_secret(world.derive_publisher_key()),
+  const StreamPlan& plan = world.get_streams()[stream_index];
+  CheckConfig config{.stream_name = plan.name,
+                     .stream_index = stream_index,
+                     .live_delay = world.get_live_delay(),
+                     .media_rate = DataRate::from_kbps(plan.stream.bitrate_kbps),
+                     .source = make_source_stream(world, stream_index),
+                     .content_secret = derive_content_secret(world.derive_stream_key(stream_index)),
                      .stream_clock_origin = stream_clock_origin};
-  config.keeps_publisher_state = scenario.publisher.keeps_state;
-  config.declares_feed_delays = scenario.publisher.declares_feed_delay;
+  config.keeps_publisher_state = plan.publisher.keeps_state;
+  config.declares_feed_delays = plan.publisher.declares_feed_delay;
   for (const ViewerGroup& group : scenario.viewers)
     config.viewer_groups.push_back({group.name, group.limits, group.expects_refusals});
   if (!scenario.traces.empty())
@@ -90,6 +96,23 @@ CheckConfig make_check_config(const World& world, StreamTime stream_clock_origin
   return config;
 }
 
+std::vector<CheckConfig> make_check_configs(const World& world, StreamTime stream_clock_origin) {
+  std::vector<CheckConfig> configs;
+  while (configs.size() < world.get_streams().size())
+    configs.push_back(make_check_config(world, stream_clock_origin, static_cast<int>(configs.size())));
+  return configs;
+}
+
+std::vector<SeederKey> derive_seeder_keys(const World& world) {
+  const SeederKey pool_key = derive_seeder_key(world.derive_publisher_key());
+  std::vector<SeederKey> keys;
+  while (keys.size() < world.get_streams().size()) {
+    const auto certificate = world.derive_stream_key(static_cast<int>(keys.size())).certificate;
+    keys.push_back(certificate ? derive_stream_seeder_key(pool_key, *certificate) : pool_key);
+  }
+  return keys;
+}
+
 SeederProfile make_seeder_profile(const World& world, NodeIndex seeder, const Endpoint& endpoint) {
   const NodeProfile& node = world.get_node(seeder);
   return {.index = get_role_index(world, seeder),
@@ -101,7 +124,8 @@ SeederProfile make_seeder_profile(const World& world, NodeIndex seeder, const En
           .rtt = to_record_time(node.link.rtt)};
 }
 
-ViewerProfile make_viewer_profile(const World& world, NodeIndex viewer) {
+ViewerProfile make_viewer_profile(const World& world, NodeIndex viewer, Duration start_time) {
+  const StreamChoice choice = find_stream_choice(world, viewer, start_time);
   const NodeProfile& node = world.get_node(viewer);
   const PathProfile path = compute_mean_path(world, viewer);
   return {.index = get_role_index(world, viewer),
@@ -111,7 +135,9 @@ ViewerProfile make_viewer_profile(const World& world, NodeIndex viewer) {
           .rtt = to_record_time(node.link.rtt + path.rtt),
           .tcp_flow_count = world.get_scenario().viewers[node.group_index].tcp_flows,
           .path_loss = static_cast<float>(path.loss_ratio),
-          .path_rtt = to_record_time(path.rtt)};
+          .path_rtt = to_record_time(path.rtt),
+          .stream_index = choice.stream_index,
+          .follows_switch = start_time == choice.start_time && start_time > node.join_time};
 }
 
 FaultRecord make_fault_record(const World& world, const FaultSchedule& schedule, const FaultChange& change) {
@@ -121,7 +147,8 @@ FaultRecord make_fault_record(const World& world, const FaultSchedule& schedule,
                      .index = get_role_index(world, change.node),
                      .effect = FaultRecord::Effect::kDegraded,
                      .process_state = get_process_state(fault.action),
-                     .site_index = world.get_node(change.node).site_index};
+                     .site_index = world.get_node(change.node).site_index,
+                     .stream_index = world.get_node(change.node).stream_index};
   if (fault.duration_s) record.end_time = to_record_time(change.time + from_seconds(*fault.duration_s));
   if (fault.action == FaultAction::kRebind) record.end_time = record.start_time;
   if (holds_node_down(fault.action)) record.effect = FaultRecord::Effect::kDown;

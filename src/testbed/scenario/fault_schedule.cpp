@@ -23,9 +23,10 @@ void shuffle_nodes(std::vector<NodeIndex>& nodes, Random random) {
 
 }  // namespace
 
+bool ends_process(FaultAction action) { return action == FaultAction::kKill || action == FaultAction::kStop; }
+
 bool holds_node_down(FaultAction action) {
-  return action == FaultAction::kKill || action == FaultAction::kStop || action == FaultAction::kPause ||
-         action == FaultAction::kPartition;
+  return ends_process(action) || action == FaultAction::kPause || action == FaultAction::kPartition;
 }
 
 FaultSchedule::FaultSchedule(const World& world) : world_(world) {
@@ -35,7 +36,9 @@ FaultSchedule::FaultSchedule(const World& world) : world_(world) {
 void FaultSchedule::schedule_start(Occurrence occurrence) {
   const Fault& fault = world_.get_scenario().faults[occurrence.fault_index];
   const Duration time = from_seconds(fault.at_s) + from_seconds(fault.repeat_every_s) * occurrence.repeat_index;
-  if (time < world_.get_stream_duration()) steps_.emplace(StepKey{time, true}, Step{occurrence});
+  // Each viewer knows its switches from the seed.
+  if (time < world_.get_stream_duration() && fault.action != FaultAction::kSwitch)
+    steps_.emplace(StepKey{time, true}, Step{occurrence});
 }
 
 std::optional<Duration> FaultSchedule::get_next_time() const {
@@ -76,19 +79,22 @@ std::vector<NodeIndex> FaultSchedule::select_nodes(Duration now, Occurrence occu
   const bool includes_absent_viewers =
       !fault.count && (fault.action == FaultAction::kSetLink || fault.action == FaultAction::kPartition);
   std::vector<NodeIndex> nodes;
-  for (const NodeIndex node : world_.list_target_nodes(fault.target)) {
+  for (const NodeIndex node : world_.list_target_nodes(fault.target, fault.stream)) {
     const NodeProfile& profile = world_.get_node(node);
     const bool is_absent =
         profile.role == NodeRole::kViewer && !(profile.is_watching(now - 1us) && profile.is_watching(now));
+    const bool is_up =
+        !is_down(node) && (profile.role != NodeRole::kPublisher || world_.get_server_start_time(node) < now);
     // A split outlasts the other faults of a site's servers.
-    if ((!is_down(node) || fault.action == FaultAction::kSplit) && (!is_absent || includes_absent_viewers))
+    if ((is_up || fault.action == FaultAction::kSplit) && (!is_absent || includes_absent_viewers))
       nodes.push_back(node);
   }
   if (!fault.count) return nodes;
   shuffle_nodes(nodes,
                 Random(world_.derive_seed(RandomPurpose::kFault, occurrence.fault_index, occurrence.repeat_index)));
   // Without send rates, the active publisher is taken to be the first that is up.
-  if (!nodes.empty() && world_.get_publishers().contains_node(std::ranges::max(nodes))) std::ranges::sort(nodes);
+  if (!nodes.empty() && world_.get_publishers().contains_node(std::ranges::max(nodes)))
+    std::ranges::stable_sort(nodes, {}, [this](NodeIndex node) { return world_.get_node(node).group_index; });
   if (fault.selects_busiest) std::ranges::stable_sort(nodes, std::greater{}, get_send_rate);
   nodes.resize(std::min<std::size_t>(nodes.size(), *fault.count));
   return nodes;
@@ -126,10 +132,10 @@ Random FaultSchedule::make_target_random(Occurrence occurrence, NodeIndex node) 
                 Random(node).draw_bits());
 }
 
-bool FaultSchedule::is_down(NodeIndex node) const {
+bool FaultSchedule::has_fault(NodeIndex node, bool (*matches_action)(FaultAction)) const {
   const auto active = active_faults_.find(node);
-  return active != active_faults_.end() && std::ranges::any_of(active->second, [this](const Occurrence& occurrence) {
-           return holds_node_down(world_.get_scenario().faults[occurrence.fault_index].action);
+  return active != active_faults_.end() && std::ranges::any_of(active->second, [&](const Occurrence& occurrence) {
+           return matches_action(world_.get_scenario().faults[occurrence.fault_index].action);
          });
 }
 

@@ -9,6 +9,8 @@
 
 namespace braidcast {
 
+// Whether `action` is kill or stop.
+bool ends_process(FaultAction action);
 // Whether `action` is kill, stop, pause or partition.
 bool holds_node_down(FaultAction action);
 
@@ -48,7 +50,8 @@ class FaultSchedule {
   [[nodiscard]] NodeCondition get_condition(NodeIndex node) const;
   [[nodiscard]] CpuProfile get_cpu_profile(NodeIndex node) const;
   // Whether the node is killed, stopped, paused or partitioned.
-  [[nodiscard]] bool is_down(NodeIndex node) const;
+  [[nodiscard]] bool is_down(NodeIndex node) const { return has_fault(node, holds_node_down); }
+  [[nodiscard]] bool has_fault(NodeIndex node, bool (*matches_action)(FaultAction)) const;
   // Three seeders that are not down, or fewer if there are not as many. With none up, it draws from all.
   [[nodiscard]] std::vector<NodeIndex> draw_bootstrap_seeders(NodeIndex viewer) const;
 

@@ -23,8 +23,8 @@ void attach_state(PublisherState& state, PublisherConfig& config) {
 PublisherConfig make_publisher_config(const World& world, NodeIndex node, const SourceStream& source,
                                       PublisherState& state) {
   const NodeProfile& profile = world.get_node(node);
-  const PublisherSettings& settings = world.get_scenario().publisher;
-  PublisherConfig config{.key = world.derive_publisher_key(),
+  const PublisherSettings& settings = world.get_streams()[profile.stream_index].publisher;
+  PublisherConfig config{.key = world.derive_stream_key(profile.stream_index),
                          .upload_cap = profile.upload_cap,
                          .is_standby = profile.group_index > 0,
                          .live_delay = world.get_live_delay(),

@@ -7,7 +7,7 @@
 
 namespace braidcast {
 
-// The caller adds the entropy and the clock. The publisher loads and saves `state`, which must outlive it.
+// The caller adds the entropy, the clock and the seeders. The publisher loads and saves `state`, which must outlive it.
 PublisherConfig make_publisher_config(const World& world, NodeIndex node, const SourceStream& source,
                                       PublisherState& state);
 // `source` must outlive the result.

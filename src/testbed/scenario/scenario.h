@@ -37,6 +37,25 @@ struct PublisherSettings {
   double queue_ms = 20;
 };
 
+// The encoder and the publishers of one stream.
+struct StreamSource {
+  StreamSettings stream;
+  PublisherSettings publisher;
+  bool has_standby_publisher = false;
+  CpuSettings publisher_cpu;
+};
+
+// One stream of a `[[streams]]` table.
+struct StreamPlan : StreamSource {
+  std::string name;  // Empty for the default stream.
+  std::string table_name;
+  double start_s = 0;
+  std::optional<double> duration_s;
+
+  // `pattern` is the name of a table, or a stream's name or prefix.
+  [[nodiscard]] bool matches_pattern(std::string_view pattern) const;
+};
+
 struct SeederGroup {
   std::string name;
   int count = 0;
@@ -72,7 +91,10 @@ struct ViewerGroup {
   ValueRange clock_drift_ppm;
   QueueType queue_type = QueueType::kDropTail;
   int tcp_flows = 0;
-  std::string policy = "default";  // For parse_fetch_policy.
+  std::string policy = "default";    // For parse_fetch_policy.
+  std::vector<std::string> streams;  // Patterns. Empty for all streams.
+  double zipf_exponent = 1;
+  std::optional<ValueRange> switch_every_s;
   GroupLimits limits;
   bool expects_refusals = false;
   ValueRange leave_s;
@@ -92,7 +114,8 @@ enum class FaultAction : std::uint8_t {
   kRebind,
   kSetCpu,
   kLoseFeed,
-  kSplit
+  kSplit,
+  kSwitch
 };
 
 const char* format_fault_action(FaultAction action);
@@ -118,6 +141,10 @@ struct Fault {
   double corrupt_percent = 0;
   // For kSetCpu; drawn per target.
   CpuSettings cpu;
+  std::string stream;  // A pattern: of the targeted publishers, or the destination of kSwitch.
+  // For kSwitch.
+  double fraction = 1;
+  double spread_s = 0;
 };
 
 using LinkTraces = std::map<std::string, std::shared_ptr<const LinkTrace>>;
@@ -136,6 +163,11 @@ struct Scenario {
   PublisherSettings publisher;
   LinkTraces traces;                  // parse_scenario reads no file, and leaves it empty.
   std::optional<SiteSettings> sites;  // With it, the seeders know their sites.
+  std::vector<StreamPlan> streams;    // Without any, the default stream runs alone.
+
+  [[nodiscard]] StreamSource get_default_source() const {
+    return {stream, publisher, has_standby_publisher, publisher_cpu};
+  }
 };
 
 // Both throw a UserError that names the key and its value.

@@ -1,14 +1,10 @@
 #include <fmt/format.h>
 
-#include <map>
-
 #include "common/error.h"
 #include "fetch/policy.h"
 #include "runtime/config/small_file.h"
 #include "runtime/config/toml_parser.h"
-#include "testbed/check/records.h"
-#include "testbed/scenario/encoder_periods.h"
-#include "testbed/scenario/table_reader.h"
+#include "testbed/scenario/stream_tables.h"
 #include "testbed/scenario/trace_files.h"
 
 namespace braidcast {
@@ -17,11 +13,9 @@ namespace {
 // In the order of FaultAction and of QueueType.
 constexpr std::array kActionNames{"kill",     "stop",    "pause",  "partition", "isolate_from_publisher",
                                   "set_link", "corrupt", "rebind", "set_cpu",   "lose_feed",
-                                  "split"};
+                                  "split",    "switch"};
 constexpr std::array kQueueTypeNames{"drop_tail", "codel", "policer"};
 constexpr std::array kSelectNames{"random", "busiest"};
-constexpr std::array kInputNames{"live", "file"};
-constexpr std::array kFeedNames{"same", "independent"};
 
 // The limits are far above real use. They keep times and counts within their integer types.
 constexpr ValueLimits kTimeLimits{0, kMaxScenarioDurationSeconds};
@@ -32,10 +26,6 @@ constexpr ValueLimits kPercentLimits{0, 100};
 constexpr ValueLimits kViewerCountLimits{1, kMaxViewerCount};
 constexpr ValueLimits kReportLimits{0, 1e9};
 constexpr double kMinRepeatIntervalSeconds = 0.01;
-constexpr ValueLimits kFeedOffsetLimits{-30'000, 30'000};
-
-// A site has no role.
-using TargetRoles = std::map<std::string, std::optional<NodeRole>, std::less<>>;
 
 void read_group_name(TableReader& reader, NodeRole role, TargetRoles& targets, std::string& name) {
   reader.read_value("name", name);
@@ -44,53 +34,12 @@ void read_group_name(TableReader& reader, NodeRole role, TargetRoles& targets, s
   }
 }
 
-void read_site(TableReader& reader, std::string_view key, TargetRoles& targets, std::string& site) {
-  reader.read_value(key, site);
-  if (!site.empty() && targets.try_emplace(site).first->second) {
-    reader.reject_value(key, "a name that no group and no publisher has");
-  }
-}
-
-void read_publisher(TableReader& reader, TargetRoles& targets, Scenario& scenario) {
-  PublisherSettings& publisher = scenario.publisher;
-  reader.read_value("standby", scenario.has_standby_publisher);
-  if (scenario.has_standby_publisher) targets.emplace(kStandbyTarget, NodeRole::kPublisher);
-  for (const char* key : {"standby_site", "standby_feed", "standby_offset_ms"}) {
-    if (reader.find_value(key) != nullptr && !scenario.has_standby_publisher) {
-      reader.reject_value(key, "standby = true beside it");
-    }
-  }
-  for (const char* key : {"standby_feed", "standby_offset_ms"}) {
-    if (reader.find_value(key) != nullptr && scenario.stream.is_file) reader.reject_value(key, "live input");
-  }
-  read_site(reader, "site", targets, publisher.sites[0]);
-  read_site(reader, "standby_site", targets, publisher.sites[1]);
-  publisher.has_independent_encoders = reader.read_choice("standby_feed", kFeedNames) == 1;
-  reader.read_value("standby_offset_ms", kFeedOffsetLimits, publisher.standby_offset_ms);
-  reader.read_value("declares_feed_delay", publisher.declares_feed_delay);
-  reader.read_value("keeps_state", publisher.keeps_state);
-  reader.read_value("input_queue_s", kTimeLimits, publisher.input_queue_s);
-  reader.read_value("queue_ms", kDelayLimits, publisher.queue_ms);
-  scenario.publisher_cpu = read_server_cpu_settings(reader);
-  reader.reject_unknown_keys();
-}
-
 void read_absence(TableReader& reader, ViewerGroup& group) {
   if (reader.find_value("leave_s") == nullptr && reader.find_value("return_s") == nullptr) return;
   reader.require_keys({"leave_s", "return_s"});
   reader.read_value("leave_s", kTimeLimits, group.leave_s);
   reader.read_value("return_s", kTimeLimits, group.return_s);
   if (group.return_s.low <= group.leave_s.high) reader.reject_value("return_s", "times after all of leave_s");
-}
-
-void read_stream(TableReader& reader, StreamSettings& stream) {
-  reader.read_value("size_variation", {0, 1}, stream.size_variation);
-  const double max_bitrate_kbps = (DataSize{kMaxSegmentSize} / 1s).to_kbps() / (1 + stream.size_variation);
-  reader.read_value("bitrate_kbps", {1, std::floor(max_bitrate_kbps)}, stream.bitrate_kbps);
-  reader.read_value("live_delay_ms", {1000, 30'000}, stream.live_delay_ms);
-  reader.read_value("keyframe_interval_s", {1, 10}, stream.keyframe_interval_s);
-  stream.is_file = reader.read_choice("input", kInputNames) == 1;
-  reader.reject_unknown_keys();
 }
 
 SeederGroup read_seeder_group(TableReader& reader, TargetRoles& targets) {
@@ -131,6 +80,7 @@ ViewerGroup read_viewer_group(TableReader& reader, const Scenario& scenario, Tar
   reader.read_value("join_s", kTimeLimits, group.join_s);
   reader.read_value("watch_s", {0, 1e12}, group.watch_s);
   read_absence(reader, group);
+  read_stream_choice(reader, scenario, group);
   group.site = read_viewer_site(reader, scenario);
   reader.read_value("bootstrap_group", group.bootstrap_group);
   if (const auto target = targets.find(group.bootstrap_group);
@@ -183,21 +133,27 @@ void check_fault_target(const TableReader& reader, const Fault& fault, const Tar
     if (is_valid) return;
     reader.reject_value("target", fmt::format("{} for action \"{}\"", expectation, format_fault_action(fault.action)));
   };
-  if (fault.action == FaultAction::kRebind) require_target(role == NodeRole::kViewer, "a viewer group");
+  if (fault.action == FaultAction::kRebind || fault.action == FaultAction::kSwitch)
+    require_target(role == NodeRole::kViewer, "a viewer group");
   if (fault.action == FaultAction::kIsolateFromPublisher) require_target(role == NodeRole::kSeeder, "a seeder group");
   if (fault.action == FaultAction::kCorrupt) require_target(role != NodeRole::kViewer, "a seeder group or a publisher");
   if (fault.action == FaultAction::kLoseFeed) require_target(role == NodeRole::kPublisher, "a publisher");
   if (fault.action == FaultAction::kSplit) require_target(!role, "a site");
   if (fault.action == FaultAction::kSplit && fault.count) reader.reject_value("count", "\"all\" for action \"split\"");
+  if (fault.action != FaultAction::kSwitch && !fault.stream.empty() && role != NodeRole::kPublisher)
+    reader.reject_value("stream", "a publisher as the target, or action \"switch\"");
   if (fault.selects_busiest && role == NodeRole::kViewer) reader.reject_value("select", "\"random\" for viewers");
 }
 
-Fault read_fault(TableReader& reader, const TargetRoles& targets) {
+Fault read_fault(TableReader& reader, const Scenario& scenario, const TargetRoles& targets) {
   Fault fault;
   reader.require_keys({"action"});
   fault.action = static_cast<FaultAction>(reader.read_choice("action", kActionNames));
   reader.read_value("at_s", kTimeLimits, fault.at_s);
   reader.read_value("target", fault.target);
+  read_fault_stream(reader, scenario, fault);
+  // A switch is not undone, and has a fraction instead of a count.
+  if (fault.action == FaultAction::kSwitch) reader.reject_unknown_keys();
   const auto target = targets.find(fault.target);
   if (target != targets.end() && !target->second) fault.count.reset();
   if (const toml::node* count = reader.find_value("count"); count != nullptr && count->is_string()) {
@@ -246,10 +202,8 @@ Scenario read_scenario(const toml::table& table, std::string default_name) {
   reader.read_value("name", scenario.name);
   reader.read_value("seed", scenario.seed);
   reader.read_value("duration_s", kDurationLimits, scenario.duration_s);
-  if (auto stream = reader.read_table("stream")) read_stream(*stream, scenario.stream);
-  scenario.stream.encoder_periods = read_encoder_periods(reader, scenario.stream.is_file);
   TargetRoles targets{{std::string(kPublisherTarget), NodeRole::kPublisher}};
-  if (auto publisher = reader.read_table("publisher")) read_publisher(*publisher, targets, scenario);
+  read_streams(reader, targets, scenario);
   if (auto costs = reader.read_table("cpu_costs")) scenario.cpu_costs = read_cpu_costs(*costs);
   scenario.sites = read_site_settings(reader);
   std::vector<TableReader> seeders = reader.read_table_array("seeders");
@@ -260,7 +214,7 @@ Scenario read_scenario(const toml::table& table, std::string default_name) {
   for (TableReader& group : viewers) scenario.viewers.push_back(read_viewer_group(group, scenario, targets));
   targets.emplace(kActivePublisherTarget, NodeRole::kPublisher);  // Unless a group has that name.
   for (TableReader& fault_reader : faults) {
-    const Fault& fault = scenario.faults.emplace_back(read_fault(fault_reader, targets));
+    const Fault& fault = scenario.faults.emplace_back(read_fault(fault_reader, scenario, targets));
     if (fault.action == FaultAction::kSetCpu && !has_cpu_limit(scenario, fault.target)) {
       fault_reader.reject_value("target", "a seeder group or a publisher with cpu_cores for action \"set_cpu\"");
     }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "common/error.h"
@@ -84,6 +85,19 @@ void TableReader::read_value(std::string_view key, std::string& value) {
   if (node == nullptr) return;
   if (!node->is_string() || node->as_string()->get().empty()) reject_value(key, "a string that is not empty");
   value = node->as_string()->get();
+}
+
+void TableReader::read_value(std::string_view key, std::vector<std::string>& values) {
+  const toml::node* node = find_value(key);
+  if (node == nullptr) return;
+  values.clear();
+  if (const toml::array* array = node->as_array()) {
+    for (const toml::node& element : *array) values.push_back(element.value_or(std::string{}));
+  } else {
+    values.push_back(node->value_or(std::string{}));
+  }
+  if (values.empty() || std::ranges::any_of(values, &std::string::empty))
+    reject_value(key, "a string or a list of strings, none of them empty");
 }
 
 void TableReader::read_value(std::string_view key, bool& value) {

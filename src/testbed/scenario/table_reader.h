@@ -31,6 +31,8 @@ class TableReader {
   }
   void read_value(std::string_view key, std::uint64_t& value);
   void read_value(std::string_view key, std::string& value);
+  // Accepts one string or a list of them.
+  void read_value(std::string_view key, std::vector<std::string>& values);
   void read_value(std::string_view key, bool& value);
   // Returns the index of the key's value in `choices`, or 0 if the key is absent.
   std::size_t read_choice(std::string_view key, std::span<const char* const> choices);

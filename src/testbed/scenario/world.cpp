@@ -10,6 +10,7 @@ namespace {
 
 constexpr DataRate kPublisherRate = DataRate::from_mbps(1000);
 constexpr double kDefaultUplinkToCapRatio = 1.1;
+constexpr int kPeersPerGroup = 2;
 // After the last deadline, viewers have 1 s to report a skip. It also covers a small offset between the feeds.
 constexpr Duration kDrainDuration = 2s;
 constexpr Duration kFileResumptionDuration = 5s;
@@ -49,17 +50,9 @@ NodeProfile draw_viewer(const ViewerGroup& group, Random random) {
 
 }  // namespace
 
-World::World(Scenario scenario) : scenario_(std::move(scenario)) {
-  for (int index = 0; index < (scenario_.has_standby_publisher ? 2 : 1); ++index) {
-    add_group(index == 0 ? kPublisherTarget : kStandbyTarget, 1);
-    nodes_.push_back(
-        {.role = NodeRole::kPublisher,
-         .group_index = index,
-         .link = {.uplink = kPublisherRate, .queue_limit = from_milliseconds(scenario_.publisher.queue_ms)},
-         .upload_cap = kPublisherRate,
-         .site_index = add_site(scenario_.publisher.sites.at(index))});
-    apply_cpu_settings(scenario_.publisher_cpu, Random(derive_seed(RandomPurpose::kCpu, index)), nodes_.back().cpu);
-  }
+World::World(Scenario scenario) : scenario_(std::move(scenario)), streams_(scenario_.streams) {
+  if (streams_.empty()) streams_.push_back({scenario_.get_default_source()});
+  for (int index = 0; index < std::ssize(streams_); ++index) add_publishers(index);
   const auto draw_groups = [this](const auto& groups, NodeRole role, auto draw_node) {
     for (std::size_t group_index = 0; group_index < groups.size(); ++group_index) {
       const auto& group = groups[group_index];
@@ -83,9 +76,36 @@ World::World(Scenario scenario) : scenario_(std::move(scenario)) {
   }
 }
 
+void World::add_publishers(int stream_index) {
+  const StreamPlan& stream = streams_[stream_index];
+  if (compute_duration(stream) <= 0s) {
+    throw UserError("start_s of stream {:?} is {}; expected a time before the scenario's duration_s, {}", stream.name,
+                    stream.start_s, scenario_.duration_s);
+  }
+  for (int index = 0; index < (stream.has_standby_publisher ? 2 : 1); ++index) {
+    const std::string role(index == 0 ? kPublisherTarget : kStandbyTarget);
+    add_group(stream.name.empty() ? role : fmt::format("{}[{}]", role, stream.name), 1);
+    const Random random(derive_seed(RandomPurpose::kCpu, nodes_.size()));
+    nodes_.push_back({.role = NodeRole::kPublisher,
+                      .group_index = index,
+                      .stream_index = stream_index,
+                      .link = {.uplink = kPublisherRate, .queue_limit = from_milliseconds(stream.publisher.queue_ms)},
+                      .upload_cap = kPublisherRate,
+                      .site_index = add_site(stream.publisher.sites.at(index))});
+    apply_cpu_settings(stream.publisher_cpu, random, nodes_.back().cpu);
+  }
+}
+
+Duration World::compute_duration(const StreamPlan& stream) const {
+  return from_seconds(
+      std::min(stream.duration_s.value_or(scenario_.duration_s), scenario_.duration_s - stream.start_s));
+}
+
 Duration World::compute_end_time() const {
   Duration end_time = get_stream_duration() + get_live_delay() + kDrainDuration;
-  if (const Duration offset = abs(draw_standby_offset()); offset > kDrainDuration) end_time += offset;
+  Duration offset{};
+  for (int index = 0; index < std::ssize(streams_); ++index) offset = std::max(offset, abs(draw_standby_offset(index)));
+  if (offset > kDrainDuration) end_time += offset;
   for (const EncoderPeriod& period : scenario_.stream.encoder_periods) {
     if (period.action == EncoderAction::kStall && period.start_time < get_stream_duration())
       end_time += period.duration;
@@ -98,9 +118,33 @@ Duration World::compute_end_time() const {
   return end_time;
 }
 
-Duration World::draw_standby_offset() const {
-  Random random(derive_seed(RandomPurpose::kFeed, 0));
-  return from_milliseconds(std::round(draw_value(scenario_.publisher.standby_offset_ms, random)));
+Duration World::draw_standby_offset(int stream_index) const {
+  Random random(derive_seed(RandomPurpose::kFeed, stream_index));
+  const StreamPlan& stream = streams_[stream_index];
+  if (!stream.has_standby_publisher) return {};
+  return from_milliseconds(std::round(draw_value(stream.publisher.standby_offset_ms, random)));
+}
+
+std::vector<NodeIndex> World::list_default_publishers() const {
+  std::vector<NodeIndex> publishers;
+  for (NodeIndex node = 0; node < seeders_.begin; ++node) {
+    if (streams_[nodes_[node].stream_index].name.empty()) publishers.push_back(node);
+  }
+  return publishers;
+}
+
+std::vector<NodeIndex> World::list_peer_seeders() const {
+  std::vector<NodeIndex> seeders;
+  if (streams_.size() == 1 && streams_[0].name.empty()) return seeders;
+  for (const SeederGroup& group : scenario_.seeders) {
+    for (int index = 0; index < std::min(group.count, kPeersPerGroup); ++index)
+      seeders.push_back(find_group(group.name).begin + index);
+  }
+  return seeders;
+}
+
+Duration World::get_server_start_time(NodeIndex server) const {
+  return from_seconds(server < seeders_.begin ? streams_[nodes_[server].stream_index].start_s : 0) - kWarmUpDuration;
 }
 
 void World::add_group(std::string_view name, int count) {
@@ -114,16 +158,20 @@ int World::add_site(const std::string& name) {
   return static_cast<int>(index);
 }
 
-std::vector<NodeIndex> World::list_target_nodes(std::string_view target) const {
+std::vector<NodeIndex> World::list_target_nodes(std::string_view target, std::string_view stream_pattern) const {
   const auto site_index = std::ranges::find(sites_, target) - sites_.begin();
-  const bool is_site = site_index < std::ssize(sites_);
-  const bool is_active_publisher =
-      target == kActivePublisherTarget && std::ranges::count(groups_, target, &Group::name) == 0;
-  NodeRange range{0, is_site ? seeders_.end : seeders_.begin};
-  if (!is_site && !is_active_publisher) range = find_group(target);
+  const auto group = std::ranges::find(groups_, target, &Group::name);
+  const auto is_target = [&](const NodeProfile& node) {
+    if (site_index < std::ssize(sites_)) return node.site_index == site_index;
+    if (node.role != NodeRole::kPublisher) return group != groups_.end() && group->nodes.begin >= seeders_.begin;
+    return target != (node.group_index == 0 ? kStandbyTarget : kPublisherTarget) &&
+           (stream_pattern.empty() || streams_[node.stream_index].matches_pattern(stream_pattern));
+  };
+  const NodeRange range =
+      group != groups_.end() && group->nodes.begin >= seeders_.begin ? group->nodes : NodeRange{0, seeders_.end};
   std::vector<NodeIndex> nodes;
   for (NodeIndex node = range.begin; node < range.end; ++node) {
-    if (!is_site || nodes_[node].site_index == site_index) nodes.push_back(node);
+    if (is_target(nodes_[node])) nodes.push_back(node);
   }
   return nodes;
 }
@@ -191,5 +239,23 @@ Secret World::derive_entropy(NodeIndex node, int start_count) const {
 }
 
 PublisherKey World::derive_publisher_key() const { return {derive_entropy(0, -1)}; }
+
+StreamKey World::derive_stream_key(int stream_index) const {
+  const std::string& name = streams_[stream_index].name;
+  if (name.empty()) return derive_publisher_key();
+  StreamCertificate certificate;
+  certificate.name = name;
+  certificate.id = stream_index + 1;
+  return issue_stream_key(derive_publisher_key(), certificate);
+}
+
+std::vector<ViewerToken> World::issue_viewer_tokens(std::uint64_t token_id) const {
+  const std::vector<std::string> prefixes(list_peer_seeders().empty() ? 0 : 1);
+  const ViewerToken token = issue_viewer_token(derive_publisher_key(), token_id, /*expiry_unix_s=*/0, prefixes);
+  std::vector<ViewerToken> tokens;
+  tokens.reserve(streams_.size());
+  for (const StreamPlan& stream : streams_) tokens.push_back(select_stream(token, stream.name));
+  return tokens;
+}
 
 }  // namespace braidcast

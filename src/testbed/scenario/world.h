@@ -11,7 +11,10 @@
 
 namespace braidcast {
 
-// The publisher is node 0. The standby publisher, if any, follows; then the seeders and the viewers, in file order.
+// The seeders start this long before the scenario, and a publisher this long before its stream, to be ready for it.
+inline constexpr Duration kWarmUpDuration = 5s;
+
+// The publishers come first, each followed by its standby, if any; then the seeders and the viewers, in file order.
 using NodeIndex = std::uint32_t;
 
 struct NodeRange {
@@ -24,7 +27,8 @@ struct NodeRange {
 
 struct NodeProfile {
   NodeRole role = NodeRole::kViewer;
-  int group_index = 0;  // In Scenario::seeders or Scenario::viewers. It is 1 for the standby publisher.
+  int group_index = 0;   // In Scenario::seeders or Scenario::viewers. It is 1 for the standby publisher.
+  int stream_index = 0;  // Of a publisher.
   LinkProfile link;
   DataRate upload_cap;  // Of a publisher or a seeder.
   CpuProfile cpu;       // Likewise.
@@ -70,7 +74,8 @@ enum class RandomPurpose : std::uint8_t {
   kCpu,
   kFeed,
   kTrace,
-  kSite
+  kSite,
+  kStreamChoice
 };
 
 class World {
@@ -78,22 +83,32 @@ class World {
   explicit World(Scenario scenario);
 
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
+  [[nodiscard]] std::span<const StreamPlan> get_streams() const { return streams_; }
+  // From its start until its end or that of the scenario.
+  [[nodiscard]] Duration compute_duration(const StreamPlan& stream) const;
+  // Until the end of all streams.
   [[nodiscard]] Duration get_stream_duration() const { return from_seconds(scenario_.duration_s); }
   [[nodiscard]] Duration get_live_delay() const { return from_milliseconds(scenario_.stream.live_delay_ms); }
   // When a run ends: after the last deadline, and after the time to report a skip of that segment.
   [[nodiscard]] Duration compute_end_time() const;
   // In whole milliseconds, like the records' deadlines.
-  [[nodiscard]] Duration draw_standby_offset() const;
+  [[nodiscard]] Duration draw_standby_offset(int stream_index) const;
 
   [[nodiscard]] std::span<const NodeProfile> get_nodes() const { return nodes_; }
   [[nodiscard]] const NodeProfile& get_node(NodeIndex node) const { return nodes_[node]; }
   [[nodiscard]] NodeRange get_publishers() const { return {0, seeders_.begin}; }
+  // Those of the default stream, whose addresses every seeder is given.
+  [[nodiscard]] std::vector<NodeIndex> list_default_publishers() const;
+  // The seeders through which the servers find each other for named streams. Empty without such streams.
+  [[nodiscard]] std::vector<NodeIndex> list_peer_seeders() const;
+  [[nodiscard]] Duration get_server_start_time(NodeIndex server) const;
   [[nodiscard]] NodeRange get_seeders() const { return seeders_; }
   [[nodiscard]] NodeRange get_viewers() const { return {seeders_.end, static_cast<NodeIndex>(nodes_.size())}; }
   // Throws UserError if there is no such group.
   [[nodiscard]] NodeRange find_group(std::string_view name) const;
-  // The members of a group, the servers of a site, or for kActivePublisherTarget the publishers.
-  [[nodiscard]] std::vector<NodeIndex> list_target_nodes(std::string_view target) const;
+  // The members of a group, the servers of a site, or publishers of the streams that match `stream_pattern`.
+  [[nodiscard]] std::vector<NodeIndex> list_target_nodes(std::string_view target,
+                                                         std::string_view stream_pattern = {}) const;
   [[nodiscard]] bool is_server_of_other_site(NodeIndex server, NodeIndex peer) const {
     return peer < seeders_.end && nodes_[peer].site_index != nodes_[server].site_index;
   }
@@ -114,6 +129,9 @@ class World {
   // `start_count` is the number of earlier starts of the node. These follow from the seed, so they protect nothing.
   [[nodiscard]] Secret derive_entropy(NodeIndex node, int start_count) const;
   [[nodiscard]] PublisherKey derive_publisher_key() const;
+  [[nodiscard]] StreamKey derive_stream_key(int stream_index) const;
+  // One token that covers all streams, selected for each.
+  [[nodiscard]] std::vector<ViewerToken> issue_viewer_tokens(std::uint64_t token_id) const;
 
  private:
   struct Group {
@@ -121,11 +139,13 @@ class World {
     NodeRange nodes;
   };
 
+  void add_publishers(int stream_index);
   void add_group(std::string_view name, int count);
   int add_site(const std::string& name);
   [[nodiscard]] Duration get_site_rtt(NodeIndex first, NodeIndex second) const;
 
   Scenario scenario_;
+  std::vector<StreamPlan> streams_;
   std::vector<NodeProfile> nodes_;
   std::vector<Group> groups_;  // In node order.
   std::vector<std::string> sites_{""};

@@ -22,4 +22,10 @@ inline NodeIndex find_simulated_node(const Endpoint& endpoint) {
   return (std::uint32_t{bytes[12]} << 24 | bytes[13] << 16 | bytes[14] << 8 | bytes[15]) - kFirstSimulatedAddress;
 }
 
+inline std::vector<Endpoint> make_simulated_endpoints(std::span<const NodeIndex> nodes) {
+  std::vector<Endpoint> endpoints;
+  for (const NodeIndex node : nodes) endpoints.push_back(make_simulated_endpoint(node));
+  return endpoints;
+}
+
 }  // namespace braidcast

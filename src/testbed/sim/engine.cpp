@@ -27,8 +27,8 @@ Engine::Engine(const World& world, const SimulationOptions& options, const Fault
       thread_count_(options.thread_count),
       network_(world, count_server_shards(world, options),
                options.thread_count == 1 ? 1 : options.thread_count * kViewerShardsPerThread) {
-  const ViewerToken token = issue_viewer_token(world.derive_publisher_key(), /*token_id=*/1, /*expiry_unix_s=*/0);
-  const SharedContext shared{world, options, faults, network_, token, end_time};
+  const SharedContext shared{
+      world, options, faults, network_, world.issue_viewer_tokens(/*token_id=*/1), derive_seeder_keys(world), end_time};
   for (int index = 0; index < network_.get_shard_count(); ++index) {
     shards_.push_back(std::make_unique<Shard>(shared, index));
   }

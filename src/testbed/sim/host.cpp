@@ -173,8 +173,7 @@ void Host::apply_fault(const FaultChange& change) {
   context_.network.set_link_rtt(index_, condition.link.rtt);
   if (loop_) loop_->get_cpu().set_profile(now_, context_.faults.get_cpu_profile(index_));
 
-  const bool ends_process = change.action == FaultAction::kKill || change.action == FaultAction::kStop;
-  if (ends_process && change.is_undo) {
+  if (ends_process(change.action) && change.is_undo) {
     end_process(change.time);
     start_process();
   } else if (change.action == FaultAction::kKill) {

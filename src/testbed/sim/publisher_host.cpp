@@ -3,12 +3,13 @@
 namespace braidcast {
 
 std::unique_ptr<Node> PublisherHost::start_node(const Secret& entropy) {
-  const SourceStream& source = get_context().collector.get_config().source;
+  const SourceStream& source = get_context().collector.get_config(get_profile().stream_index).source;
   const int index = get_profile().group_index;
   feed_ = create_input(source, {index, get_true_time(), get_profile().cpu.core_count == 0});
-  recorder_.emplace(get_context().collector, index, feed_->get_log());
+  recorder_.emplace(get_context().collector, index, feed_->get_log(), get_profile().stream_index);
   PublisherConfig config = make_publisher_config(get_context().world, get_index(), source, state_);
   config.entropy = entropy;
+  config.seeders = make_simulated_endpoints(get_context().world.list_peer_seeders());
   config.unix_time_offset = get_clock().get_unix_time_offset() + get_context().options.publisher_clock_leads.at(index);
   std::unique_ptr<Node> node = wrap_node(
       [&](NodeOutput& output) {

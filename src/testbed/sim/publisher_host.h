@@ -10,7 +10,8 @@ namespace braidcast {
 // Runs a publisher and feeds it the scenario's stream.
 class PublisherHost final : public Host {
  public:
-  PublisherHost(ShardContext& context, NodeIndex index) : Host(context, index, -kWarmUpDuration) {}
+  PublisherHost(ShardContext& context, NodeIndex index)
+      : Host(context, index, context.world.get_server_start_time(index)) {}
 
  private:
   std::unique_ptr<Node> start_node(const Secret& entropy) override;

@@ -20,9 +20,8 @@ std::unique_ptr<Node> SeederHost::start_node(const Secret& entropy) {
                       .unix_time_offset = get_clock().get_unix_time_offset(),
                       .signature_cache = &context.signature_cache,
                       .site = compute_site_id(context.world.get_configured_site(get_index()))};
-  for (NodeIndex publisher = 0; publisher < context.world.get_publishers().end; ++publisher) {
-    config.publishers.push_back(make_simulated_endpoint(publisher));
-  }
+  config.publishers = make_simulated_endpoints(context.world.list_default_publishers());
+  config.peers = make_simulated_endpoints(context.world.list_peer_seeders());
   recorder_.emplace(context.collector, make_seeder_profile(context.world, get_index(), config.advertised_endpoint),
                     get_true_time());
   const NodeFactory create_seeder = [&](NodeOutput& output) {
@@ -33,7 +32,7 @@ std::unique_ptr<Node> SeederHost::start_node(const Secret& entropy) {
   };
   NodeOutput& host_output = *this;
   return std::make_unique<AuditedSeeder>([&](NodeOutput& output) { return wrap_node(create_seeder, output); },
-                                         config.key, *recorder_, host_output);
+                                         context.seeder_keys, *recorder_, host_output);
 }
 
 void SeederHost::run_action() {

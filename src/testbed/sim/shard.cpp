@@ -25,7 +25,7 @@ std::unique_ptr<Host> create_host(ShardContext& context, NodeIndex node) {
 
 Shard::Shard(const SharedContext& shared, int shard_index)
     : context_{shared, shard_index,
-               RecordCollector(make_check_config(shared.world, StreamTime{kStreamStartUnixTime}))} {
+               RecordCollector(make_check_configs(shared.world, StreamTime{kStreamStartUnixTime}))} {
   const int server_shard_count = shared.network.get_server_shard_count();
   const NodeRange viewers = shared.world.get_viewers();
   first_node_ = is_server_shard() ? shard_index : viewers.begin + shard_index - server_shard_count;

@@ -15,7 +15,8 @@ struct SharedContext {
   const SimulationOptions& options;
   const FaultSchedule& faults;
   Network& network;
-  ViewerToken viewer_token;
+  std::vector<ViewerToken> viewer_tokens;  // These two are by stream index.
+  std::vector<SeederKey> seeder_keys;
   TrueTime end_time{};
 };
 

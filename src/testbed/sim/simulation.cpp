@@ -51,7 +51,7 @@ Report run_simulation(const World& world, const SimulationOptions& options) {
   deliver_events();
   RunRecords records = engine.finish_run();
   records.faults = std::move(fault_records);
-  Report report = check_promises(make_check_config(world, StreamTime{kStreamStartUnixTime}), std::move(records));
+  Report report = check_promises(make_check_configs(world, StreamTime{kStreamStartUnixTime}), std::move(records));
   report.title = fmt::format("{}, seed {}, simulated", world.get_scenario().name, world.get_scenario().seed);
   diagnostics.add_to_report(report);
   cpu_diagnostics.add_to_report(report);

@@ -12,9 +12,6 @@
 
 namespace braidcast {
 
-// The publishers and the seeders start this long before the stream, so that the publisher is ready for it.
-inline constexpr Duration kWarmUpDuration = 5s;
-
 // Identifies a process that starts. The references are valid for the life of its node.
 struct NodeContext {
   const World& world;

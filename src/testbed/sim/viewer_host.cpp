@@ -1,6 +1,7 @@
 #include "testbed/sim/viewer_host.h"
 
 #include "protocol/messages.h"
+#include "testbed/scenario/stream_choice.h"
 
 namespace braidcast {
 
@@ -8,20 +9,20 @@ std::unique_ptr<Node> ViewerHost::start_node(const Secret& entropy) {
   ShardContext& context = get_context();
   const NodeProfile& profile = get_profile();
   start_time_ = get_true_time();
-  exit_time_ = profile.find_exit_time(start_time_);
+  const StreamChoice choice = find_stream_choice(context.world, get_index(), start_time_);
+  switch_time_ = choice.end_time;
+  exit_time_ = std::min(profile.find_exit_time(start_time_), switch_time_);
   if (profile.is_absent(start_time_)) set_action_time(profile.return_time);
-  if (!profile.is_watching(start_time_)) return nullptr;
+  if (!profile.is_watching(start_time_) || context.faults.has_fault(get_index(), ends_process)) return nullptr;
   if (exit_time_ < context.end_time) set_action_time(exit_time_);
   change_port();
-  recorder_.emplace(context.collector, make_viewer_profile(context.world, get_index()), start_time_);
-  ViewerConfig config{.token = context.viewer_token,
+  recorder_.emplace(context.collector, make_viewer_profile(context.world, get_index(), start_time_), start_time_);
+  ViewerConfig config{.token = context.viewer_tokens[choice.stream_index],
                       .entropy = entropy,
                       .live_delay = context.world.get_live_delay(),
                       .policy = parse_fetch_policy(context.world.get_scenario().viewers[profile.group_index].policy),
                       .signature_cache = &context.signature_cache};
-  for (const NodeIndex seeder : context.faults.draw_bootstrap_seeders(get_index())) {
-    config.bootstrap_seeders.push_back(make_simulated_endpoint(seeder));
-  }
+  config.bootstrap_seeders = make_simulated_endpoints(context.faults.draw_bootstrap_seeders(get_index()));
   return wrap_node(
       [&](NodeOutput& output) {
         auto viewer = std::make_unique<Viewer>(config, output);
@@ -33,6 +34,7 @@ std::unique_ptr<Node> ViewerHost::start_node(const Secret& entropy) {
 
 void ViewerHost::finish_record(TrueTime planned_end_time) {
   const TrueTime end_time = std::min(get_true_time(), exit_time_);
+  if (switch_time_ != Duration::max()) set_action_time(switch_time_);
   if (get_profile().is_absent(end_time)) set_action_time(get_profile().return_time);
   if (const RenoFlows* flows = get_ingress().get_tcp_flows()) {
     recorder_->set_tcp_flow_rate(flows->compute_mean_rate(end_time));

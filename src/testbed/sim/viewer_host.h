@@ -6,7 +6,8 @@
 
 namespace braidcast {
 
-// Runs a viewer from its join time to its exit time, apart from its absence.
+// Runs a viewer from its join time to its exit time, apart from its absence. At a switch of streams, the viewer exits
+// and another starts.
 class ViewerHost final : public Host {
  public:
   ViewerHost(ShardContext& context, NodeIndex index) : Host(context, index, context.world.get_node(index).join_time) {}
@@ -25,7 +26,8 @@ class ViewerHost final : public Host {
   std::optional<ViewerRecorder> recorder_;
   const Viewer* viewer_ = nullptr;
   TrueTime start_time_{};
-  TrueTime exit_time_{};  // Of the running process.
+  TrueTime exit_time_{};    // Of the running process.
+  TrueTime switch_time_{};  // The same.
 };
 
 }  // namespace braidcast

@@ -75,7 +75,7 @@ TEST_F(RecorderTest, DecoderAgreesWithTheProtocolOnRandomMessages) {
 }
 
 TEST_F(RecorderTest, RecordsTheCommitsOfAViewerThatHasNotPlayedInALoadRun) {
-  RecordCollector load_collector{{.observes_servers = false}};
+  RecordCollector load_collector{CheckConfig{.observes_servers = false}};
   ViewerRecorder recorder{load_collector, {}, 0s};
   Status status;
   status.commit = Commit{.descriptor = {.segment = 8, .position = 2s}, .duration = 1s};
@@ -146,7 +146,7 @@ TEST_F(RecorderTest, ViewerLearnsOfSegmentsFromStatusesAndWelcomes) {
 }
 
 TEST_F(RecorderTest, DeadlineFollowsFromTheLeastDelayedClockReadingWithoutServersRecords) {
-  RecordCollector load_collector({.observes_servers = false});
+  RecordCollector load_collector(CheckConfig{.observes_servers = false});
   ViewerRecorder load_viewer(load_collector, {}, 0s);
   // The segment is ingested at true time 1 s.
   for (const auto& [time, delay] : {std::pair(2000ms, 90ms), {2100ms, 10ms}, {4100ms, 700ms}}) {

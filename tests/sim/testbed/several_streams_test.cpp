@@ -1,0 +1,46 @@
+// The checker keeps the streams of one pool apart, and adds up what they share.
+#include "sim/support/broken_node_fixture.h"
+
+namespace braidcast {
+namespace {
+
+constexpr std::string_view kStreamsScenario = R"(
+  duration_s = 24
+  stream = {bitrate_kbps = 1000}
+  streams = [{}, {name = "first"}, {name = "second", start_s = 3}]
+  seeders = [{name = "edge", count = 4, upload_cap_mbps = 20}]
+  viewers = [{name = "broken", count = 1, rtt_ms = 40, streams = "second"},
+             {name = "sound", count = 9, rtt_ms = 40, switch_every_s = [6, 9], max_skip_ratio = 0}]
+)";
+
+TEST(SeveralStreamsTest, ViewersSwitchAndUtilizationCountsAllStreams) {
+  const Report report = simulate_scenario(kStreamsScenario).report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_GT(report.streams.at("first").viewer_segments, 24);
+  EXPECT_GE(report.diagnostics.at("switch_to_first_segment_ms/sample_count"), 18);
+  EXPECT_NEAR(report.diagnostics.at("peak_utilization"), 10 * 1.05 / 80, 0.005);
+}
+
+TEST(SeveralStreamsTest, ViolationNamesItsStream) {
+  const auto drop_event = [](const auto& /*event*/) { return std::vector<Event>{}; };
+  const Report report = simulate_scenario(kStreamsScenario, {.wrap_node = rewrite_plays(drop_event)}).report;
+  ASSERT_FALSE(report.violations.examples.empty());
+  for (const Violation& violation : report.violations.examples)
+    EXPECT_THAT(violation.detail, testing::StartsWith("second: viewer 0 "));
+}
+
+TEST(SeveralStreamsTest, HoldingsOfOneStreamDoNotCountForAnother) {
+  const auto drop_first_stream = [](const StoredEvent& event) {
+    return event.stream == compute_stream_number("first") ? std::vector<Event>{} : std::vector<Event>{event};
+  };
+  const Report report =
+      simulate_scenario(kStreamsScenario,
+                        {.wrap_node = wrap_group<EventRewriter<StoredEvent>>("edge", drop_first_stream)})
+          .report;
+  ASSERT_GT(report.violations.counts[static_cast<int>(Promise::kReplication)], 0);
+  for (const Violation& violation : report.violations.examples)
+    EXPECT_THAT(violation.detail, testing::StartsWith("first: "));
+}
+
+}  // namespace
+}  // namespace braidcast
