@@ -108,8 +108,10 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
   const auto is_between = [&](const Epoch& epoch) {
     return previous.epoch < epoch.first->epoch && epoch.first->epoch <= next.epoch;
   };
+  bool is_other_branch = false;
   for (const Epoch& epoch : epochs_) {
     if (!is_between(epoch)) continue;
+    is_other_branch |= epoch.predecessor != nullptr && epoch.predecessor->epoch < previous.epoch;
     range.start_time = std::min({range.start_time, epoch.first->media.start_time,
                                  epoch.predecessor != nullptr ? epoch.predecessor->media.end_time : 0ns});
   }
@@ -121,7 +123,8 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
   for (const Epoch& epoch : epochs_) {
     if (!is_between(epoch) && epoch.first->epoch != previous.epoch) continue;
     hole_count += count_input_holes(*epoch.process, range);
-    unproven_count += !epoch.is_provable && (is_between(epoch) || epoch.first->media.start_time > range.start_time);
+    unproven_count += !epoch.is_provable &&
+                      (is_between(epoch) || is_other_branch || epoch.first->media.start_time > range.start_time);
     has_pool_restarted |= is_between(epoch) && epoch.follows_pool_restart;
     has_common_bytes &= !is_between(epoch) || epoch.predecessor == nullptr ||
                         epoch.process->input_ranges.front().start_time <= epoch.predecessor->media.start_time;
@@ -149,6 +152,8 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
   // Without any server's state, a viewer cannot rule out that the stream ended and another began.
   if (has_pool_restarted) allowance.max_width += range.get_duration() + kPromisedCopyLag;
   allowance.permits_estimate = has_irregular_timestamps;
+  // After a restart of the pool, a late copy of a loop equals an encoder that has restarted it at another point.
+  if (has_pool_restarted && source_.overlaps_loop(previous.media)) has_common_bytes = false;
   if (previous.publisher_index != next.publisher_index || unproven_count > 1)
     allowance.ambiguity = find_ambiguity(previous.media, has_common_bytes || !has_irregular_timestamps);
   return allowance;
