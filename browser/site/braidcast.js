@@ -178,7 +178,7 @@ export class BraidcastPlayer extends EventTarget {
   #dispatchGap(segment) {
     const gap = this.#gap;
     this.#gap = null;
-    if (!gap || this.#lastSegment === 0) return;
+    if (!gap) return;
     const maxDurationMs = gap.maxDurationMs === Infinity ? null : gap.maxDurationMs;
     const detail = { segment, min_duration_ms: gap.minDurationMs, max_duration_ms: maxDurationMs };
     this.dispatchEvent(new CustomEvent('gap', { detail }));

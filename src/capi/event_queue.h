@@ -53,7 +53,7 @@ class EventQueue {
   std::optional<FinishedEvent> finished_;
   SegmentNumber last_segment_ = 0;  // Of the viewer's latest played or skipped event.
   KeyframeGate keyframe_gate_ = KeyframeGate::make_open_gate();
-  GapAccumulator gaps_{/*has_played=*/true};  // Only the translator knows which segment is played first.
+  GapAccumulator gaps_;
 };
 
 }  // namespace braidcast

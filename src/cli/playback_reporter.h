@@ -19,8 +19,6 @@ class PlaybackReporter {
   PlaybackReporter(EventLog* event_log, CursorHandler handle_cursor)
       : event_log_(event_log), handle_cursor_(std::move(handle_cursor)) {}
 
-  // A gap before the first played segment is reported too, because the output has earlier media.
-  void resume_recording() { gaps_ = GapAccumulator(/*has_played=*/true); }
   // Its event waits for the next played segment, and includes those that are dropped until then.
   void add_gap(const GapEvent& gap) { gaps_after_queue_.add_gap(gap); }
   // Records that an output has queued `segment`. Its report, which has the present time, waits for confirm_writes.
@@ -65,7 +63,7 @@ class PlaybackReporter {
   CursorHandler handle_cursor_;
   std::deque<Report> pending_reports_;
   GapAccumulator gaps_;  // Before `pending_reports_`.
-  GapAccumulator gaps_after_queue_{/*has_played=*/true};
+  GapAccumulator gaps_after_queue_;
   std::uint64_t gap_count_ = 0;
   std::uint64_t played_count_ = 0;
   std::uint64_t skipped_count_ = 0;

@@ -86,7 +86,6 @@ void WatchSession::open_file_output(const std::string& path) {
   if (!cursor.reference) return;
   viewer_->get_node().resume_from_cursor(cursor);
   viewer_->get_node().set_recorded_commit(find_resume_commit(cursor, read_clock()));
-  reporter_.resume_recording();
 }
 
 ViewerStatistics WatchSession::get_statistics() {

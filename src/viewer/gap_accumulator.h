@@ -19,23 +19,18 @@ inline GapEvent add_gaps(const std::optional<GapEvent>& earlier, const GapEvent&
 // Widens a viewer's gaps by the segments that a later stage drops, so that the bounds hold for that stage's output.
 class GapAccumulator {
  public:
-  // `has_played` means that the output already has media, as a resumed recording does.
-  explicit GapAccumulator(bool has_played = false) : has_played_(has_played) {}
-
   void add_gap(const GapEvent& gap) { gap_ = add_gaps(gap_, gap); }
   void add_dropped_media(Duration duration) { add_gap(make_exact_gap(duration)); }
   [[nodiscard]] const std::optional<GapEvent>& get_gap() const { return gap_; }
 
-  // Records that `segment` is played, and returns the gap since the previous played one.
+  // Records that `segment` is played, and returns the gap before it.
   std::optional<GapEvent> take_gap(SegmentNumber segment) {
     std::optional<GapEvent> gap = std::exchange(gap_, std::nullopt);
-    if (!std::exchange(has_played_, true)) return std::nullopt;
     if (gap) gap->segment = segment;
     return gap;
   }
 
  private:
-  bool has_played_;
   std::optional<GapEvent> gap_;
 };
 

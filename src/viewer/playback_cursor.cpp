@@ -13,7 +13,15 @@ std::optional<Duration> compute_ingest_step(const DatedCommit& earlier, const Da
 }  // namespace
 
 Transition PlaybackCursor::classify_commit(const DatedCommit& candidate) const {
-  if (!reference) return {Transition::Kind::kGap};
+  if (!reference) {
+    if (missed_gap || candidate.commit.descriptor.timeline != timeline) return {Transition::Kind::kGap};
+    const PositionError& error = candidate.commit.position_error;
+    const Duration distance =
+        std::max<Duration>(reported_duration + candidate.commit.descriptor.position - position, 0s);
+    return {Transition::Kind::kGap,
+            {distance, std::max<Duration>(distance - error.max_excess, 0s),
+             error.unbounded_count == 0 ? std::optional(distance + error.max_deficit) : std::nullopt}};
+  }
   const Transition transition =
       classify_transition(reference->commit, candidate.commit, compute_ingest_step(*reference, candidate));
   if (!missed_gap || !transition.is_playable()) return transition;
@@ -38,6 +46,7 @@ Duration PlaybackCursor::measure_distance(const DatedCommit& candidate) const {
 
 void PlaybackCursor::align_with_segment(const SegmentDescriptor& descriptor, std::optional<TimePoint> segment_time,
                                         Duration distance) {
+  if (!reference && timeline != 0 && timeline != descriptor.timeline) missed_gap = GapEvent{};
   timeline = descriptor.timeline;
   min_position = descriptor.position;
   position = min_position - distance;

@@ -26,7 +26,7 @@ struct PlaybackCursor {
   SegmentNumber last_segment = 0;        // Of the latest event of this stream.
   bool has_stream_ended = false;
 
-  // Without a reference, any commit follows a gap of unknown length.
+  // Without a reference, the gap is from where the accounting began.
   [[nodiscard]] Transition classify_commit(const DatedCommit& candidate) const;
   // Estimates the media before `candidate` that is neither played nor reported. Negative if it precedes the cursor.
   // A commit of another timeline must have its ingest time.

@@ -258,7 +258,7 @@ void SkipReporter::record_played(const TimelineEntry& entry) {
   report_media_before(entry);
   state_ = State::kAccounting;
   const std::optional<GapEvent> gap = cursor_.record_played({commit, entry.local_ingest_time});
-  if (std::exchange(has_played_, true) && gap) output_.emit_event(*gap);
+  if ((std::exchange(has_played_, true) || skipped_count_ > 0) && gap) output_.emit_event(*gap);
 }
 
 std::optional<TimePoint> SkipReporter::find_ingest_time(const TimelineEntry& entry) const {

@@ -53,16 +53,16 @@ def assert_consistent_output(viewer, publishers, output=None):
 def assert_gaps_cover_skips(viewer):
     """Checks that a `gap` event precedes each segment that is played after a skip, and that its bounds contain the
     skipped time."""
-    skipped_ms, gap, has_played = [], None, False
+    skipped_ms, gap = [], None
     for event in viewer.read_events("played", "skipped", "gap"):
         if event["event"] == "skipped":
             skipped_ms.append(event["duration_ms"])
         elif event["event"] == "gap":
             gap = event
         else:
-            if skipped_ms and has_played:
+            if skipped_ms:
                 assert gap and gap["segment"] == event["segment"]
                 # Each duration is rounded.
                 assert gap["min_duration_ms"] <= sum(skipped_ms) + len(skipped_ms)
                 assert gap["max_duration_ms"] is None or gap["max_duration_ms"] >= sum(skipped_ms) - len(skipped_ms)
-            skipped_ms, gap, has_played = [], None, True
+            skipped_ms, gap = [], None

@@ -6,6 +6,7 @@ import pytest
 from browser_site import BROWSERS, start_relayed_seeder, start_seeders_behind_link
 from players import start_nginx, start_server_viewer
 from processes import allocate_address, run_braidcast, wait_until
+from streams import assert_gaps_cover_skips
 from test_failover import start_feed
 
 
@@ -23,6 +24,7 @@ def assert_reports_match_publication(browser, publishers):
     expected = digests[digests.index(events[0]["sha256"]):]
     assert len(expected) >= len(events)
     assert [event.get("sha256", digest) for event, digest in zip(events, expected)] == expected[:len(events)]
+    assert_gaps_cover_skips(browser)
     return events
 
 

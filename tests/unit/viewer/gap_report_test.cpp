@@ -125,6 +125,13 @@ TEST_F(GapReportTest, GapWithinARunIsExact) {
   EXPECT_EQ(output.get_events<GapEvent>().at(0).segment, kOldEpoch + 3);
 }
 
+TEST_F(GapReportTest, SkipsBeforeTheFirstPlayedSegmentHaveAGap) {
+  announce_segment(1, kOldEpoch + 1);
+  deliver_segment(seal_at_position(3, 3, 3s));
+  EXPECT_EQ(sum_reports_until(8s), 3s);
+  expect_one_gap(3s, 0s);
+}
+
 TEST_F(GapReportTest, UnprovenNextByteIsAGapWithoutASkipOrAKeyframe) {
   const Segment first = seal_at_position(0, 0, 0s);
   deliver_segment(first);
