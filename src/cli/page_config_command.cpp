@@ -5,8 +5,11 @@
 #include "cli/page_config.h"
 #include "cli/role_options.h"
 #include "cli/standard_output.h"
+#include "common/error.h"
 #include "runtime/address/socket_address.h"
+#include "runtime/logging/log.h"
 #include "runtime/viewer/live_delay.h"
+#include "webtransport/blocked_ports.h"
 #include "webtransport/certificate.h"
 
 namespace braidcast {
@@ -20,6 +23,17 @@ struct PageOptions {
   std::vector<std::string> seeders;
   PageConfig config;
 };
+
+void check_seeder_ports(const std::vector<Endpoint>& seeders) {
+  std::size_t blocked_count = 0;
+  for (const Endpoint& seeder : seeders) {
+    if (!is_port_blocked_by_browsers(seeder.port)) continue;
+    log_warning("browsers refuse to connect to port {} of the seeder {}", seeder.port, format_endpoint(seeder));
+    ++blocked_count;
+  }
+  if (blocked_count == seeders.size())
+    throw UserError("--seeders has only ports that browsers block; expected another port, such as 7100");
+}
 
 }  // namespace
 
@@ -52,6 +66,7 @@ CommandRunner configure_page_config_command(CLI::App& parser) {
       "Example:\n  braidcast page-config --key keys/seeder.key --seeders seeder1:7100,seeder2:7100 > braidcast.json");
   return [options] {
     options->config.seeders = resolve_endpoints("--seeders", options->seeders);
+    check_seeder_ports(options->config.seeders);
     print_result(format_page_config(options->config, read_seeder_key(options->key_path)));
     return kExitSuccess;
   };

@@ -12,6 +12,8 @@ constexpr std::uint64_t kConnectProtocolSetting = 8;  // RFC 9220.
 // Browsers implement different drafts of WebTransport over HTTP/3.
 constexpr std::uint64_t kDraft2EnableSetting = 0x2B603742;
 constexpr std::uint64_t kDraft7MaxSessionsSetting = 0xC671706A;
+constexpr std::uint64_t kDraft13MaxSessionsSetting = 0x14E9CD29;  // A value above 1 would need flow control settings.
+constexpr std::uint64_t kDraft15EnableSetting = 0x2C7CF000;
 
 // With valid arguments, the callers' functions fail only for lack of memory.
 void check_allocation(int status) {
@@ -66,7 +68,8 @@ void append_frame(Bytes& output, const Http3Frame& frame) {
 
 Bytes encode_control_stream() {
   Bytes settings;
-  for (const auto id : {kConnectProtocolSetting, kDatagramSetting, kDraft2EnableSetting, kDraft7MaxSessionsSetting}) {
+  for (const auto id : {kConnectProtocolSetting, kDatagramSetting, kDraft2EnableSetting, kDraft7MaxSessionsSetting,
+                        kDraft13MaxSessionsSetting, kDraft15EnableSetting}) {
     append_quic_integer(settings, id);
     append_quic_integer(settings, 1);
   }

@@ -140,6 +140,7 @@ class QuicConnection::Implementation {
   }
 
   void handle_error(TimePoint now, int status) {
+    needs_retry_ = status == NGTCP2_ERR_RETRY;
     is_closed_ = status == NGTCP2_ERR_DRAINING || status == NGTCP2_ERR_DROP_CONN || status == NGTCP2_ERR_RETRY ||
                  status == NGTCP2_ERR_IDLE_CLOSE;
     ngtcp2_ccerr error{};
@@ -176,6 +177,7 @@ class QuicConnection::Implementation {
   bool limits_coalescing_ = false;
   bool needs_flush_ = true;
   bool is_closed_ = false;
+  bool needs_retry_ = false;
 };
 
 ngtcp2_callbacks QuicConnection::Implementation::make_callbacks() {
@@ -199,6 +201,13 @@ ngtcp2_callbacks QuicConnection::Implementation::make_callbacks() {
       return NGTCP2_ERR_CRYPTO;
     }
     return ngtcp2_crypto_recv_crypto_data_cb(connection, level, offset, data, size, self);
+  };
+  callbacks.path_validation = [](ngtcp2_conn*, std::uint32_t, const ngtcp2_path* validated_path, const ngtcp2_path*,
+                                 ngtcp2_path_validation_result result, void* self) {
+    QuicPath path;
+    ngtcp2_path_copy(path.get_path(), validated_path);
+    if (result == NGTCP2_PATH_VALIDATION_RESULT_SUCCESS) get_self(self).observer_.handle_migration(path.get_peer());
+    return 0;
   };
   callbacks.recv_tx_key = [](ngtcp2_conn*, ngtcp2_encryption_level level, void* self) {
     if (level == NGTCP2_ENCRYPTION_LEVEL_1RTT) get_self(self).observer_.handle_application_keys();
@@ -313,6 +322,8 @@ void QuicConnection::close_connection(TimePoint now, Http3Error reason) {
 }
 
 bool QuicConnection::is_closed() const { return implementation_->is_closed_; }
+
+bool QuicConnection::needs_retry() const { return implementation_->needs_retry_; }
 
 std::size_t QuicConnection::get_memory_size() const { return implementation_->memory_size_; }
 

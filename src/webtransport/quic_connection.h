@@ -12,10 +12,12 @@ class QuicObserver {
  public:
   virtual ~QuicObserver() = default;
 
-  // These three run inside ngtcp2. They may only open and write streams. A reset stream also ends with `is_last`.
+  // These four run inside ngtcp2. They may only open and write streams. A reset stream also ends with `is_last`.
   virtual void handle_application_keys() = 0;
   virtual void handle_stream_data(std::int64_t stream_id, ByteView bytes, bool is_last) = 0;
   virtual void handle_connection_id(QuicConnectionId id, bool is_added) = 0;
+  // The peer has proven that it receives at a new address.
+  virtual void handle_migration(const Endpoint& /*peer*/) {}
 
   virtual void handle_datagram(ByteView payload) = 0;
   // UDP payloads of `segment_size` bytes each, of which the last may be shorter. They fit one UDP_SEGMENT message.
@@ -47,6 +49,8 @@ class QuicConnection {
 
   void close_connection(TimePoint now, Http3Error reason);
   [[nodiscard]] bool is_closed() const;
+  // It has closed because its first packet did not begin the ClientHello, and the server must send a Retry.
+  [[nodiscard]] bool needs_retry() const;
   // The bytes that ngtcp2 has allocated for it. The peer's frames can raise that without a limit.
   [[nodiscard]] std::size_t get_memory_size() const;
 

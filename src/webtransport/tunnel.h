@@ -28,6 +28,8 @@ class Tunnel {
   virtual void receive_packet(TimePoint now, const Datagram& packet) = 0;
   // Whether send_burst carries the datagrams for `destination`.
   [[nodiscard]] virtual bool has_peer(const Endpoint& destination) const = 0;
+  // Another client may have got the address `source`, so a session that has left it must no longer be known by it.
+  virtual void release_peer(TimePoint /*now*/, const Endpoint& /*source*/) {}
   virtual void send_burst(TimePoint now, const Burst& burst) = 0;
   virtual void process_timeouts(TimePoint now) = 0;
   [[nodiscard]] virtual TimePoint get_next_timeout() const = 0;

@@ -51,6 +51,7 @@ class WebTransportServer::Session : private QuicObserver {
       : server_(server),
         index_(index),
         peer_(peer),
+        validated_peer_(peer),
         expiry_time_(now + kAuthenticationTimeout),
         traffic_class_(traffic_class),
         connection_(now, server.get_tls_context(), server.reset_secret_, peer, &initial, *this) {
@@ -70,6 +71,7 @@ class WebTransportServer::Session : private QuicObserver {
   }
 
   void receive_packet(TimePoint now, const Datagram& packet) {
+    receive_time_ = now;
     arrival_time_ = packet.arrival_time;
     connection_.receive_packet(now, packet.source, packet.payload);
     if (const auto reason = http3_.get_close_reason()) connection_.close_connection(now, *reason);
@@ -104,7 +106,19 @@ class WebTransportServer::Session : private QuicObserver {
     return !connection_.is_closed();
   }
 
-  void close_session(TimePoint now) { connection_.close_connection(now, Http3Error::kNoError); }
+  void close_session(TimePoint now) {
+    connection_.close_connection(now, Http3Error::kNoError);
+    update_timeout(now);
+  }
+  [[nodiscard]] bool needs_retry() const { return connection_.needs_retry(); }
+
+  // The seeder then moves the viewer's connection with a Challenge, as it does over UDP.
+  void release_former_address(TimePoint now) {
+    if (peer_ == validated_peer_) return;
+    server_.sessions_by_peer_.erase(std::exchange(peer_, validated_peer_));
+    // Another session is known by that address too. The browser reconnects at once.
+    if (!server_.sessions_by_peer_.emplace(peer_, this).second) close_session(now);
+  }
 
  private:
   [[nodiscard]] bool is_authenticated() const { return traffic_class_ == TrafficClass::kAuthenticated; }
@@ -135,7 +149,10 @@ class WebTransportServer::Session : private QuicObserver {
     if (!http3_.get_session_id() || !datagram_prefix_.empty()) return;
     append_quic_integer(datagram_prefix_, get_quarter_stream_id());
     if (http3_.limits_coalescing()) connection_.limit_coalescing();
-    server_.sessions_by_peer_[peer_] = this;
+    server_.release_peer(receive_time_, peer_);
+    // A session that has lost its address would get no reply, so its browser must reconnect.
+    if (Session* replaced = std::exchange(server_.sessions_by_peer_[peer_], this))
+      replaced->close_session(receive_time_);
   }
 
   void handle_connection_id(QuicConnectionId id, bool is_added) override {
@@ -143,10 +160,12 @@ class WebTransportServer::Session : private QuicObserver {
     if (!is_added && std::erase(ids_, id) > 0) server_.sessions_by_id_.erase(id);
   }
 
-  void handle_datagram(ByteView payload) override {
-    if (datagram_prefix_.empty() || take_quic_integer(payload) != get_quarter_stream_id()) return;
-    if (payload.size() > kMaxMessageSize || !is_allowed_in_session(payload)) return;
-    server_.output_.deliver_datagram({.source = peer_, .payload = payload, .arrival_time = arrival_time_});
+  void handle_migration(const Endpoint& peer) override { validated_peer_ = peer; }
+
+  void handle_datagram(ByteView datagram) override {
+    const std::optional<ByteView> payload = http3_.receive_datagram(datagram);
+    if (!payload || payload->size() > kMaxMessageSize || !is_allowed_in_session(*payload)) return;
+    server_.output_.deliver_datagram({.source = peer_, .payload = *payload, .arrival_time = arrival_time_});
   }
 
   void send_packets(TimePoint now, const Endpoint& destination, ByteView packets, std::size_t segment_size,
@@ -169,9 +188,11 @@ class WebTransportServer::Session : private QuicObserver {
 
   WebTransportServer& server_;
   std::uint32_t index_;
-  Endpoint peer_;
+  Endpoint peer_;            // By which the seeder knows it.
+  Endpoint validated_peer_;  // At which it receives.
   TimePoint expiry_time_;
-  TimePoint arrival_time_ = kNever;  // Of the packet that is being received.
+  TimePoint receive_time_;
+  TimePoint arrival_time_ = kNever;  // Both of the packet that is being received.
   DataSize burst_size_;              // Of the burst that is being sent.
   DataSize handshake_size_;
   TrafficClass traffic_class_;
@@ -195,31 +216,29 @@ void WebTransportServer::receive_packet(TimePoint now, const Datagram& packet) {
   const std::optional<QuicConnectionId> id = parse_destination_id(packet.payload);
   if (!id) return;
   const auto entry = sessions_by_id_.find(*id);
-  Session* session = entry != sessions_by_id_.end() ? entry->second : accept_connection(now, packet, *id);
-  if (session != nullptr) session->receive_packet(now, packet);
+  entry != sessions_by_id_.end() ? entry->second->receive_packet(now, packet) : accept_connection(now, packet, *id);
 }
 
-WebTransportServer::Session* WebTransportServer::accept_connection(TimePoint now, const Datagram& packet,
-                                                                   const QuicConnectionId& id) {
+void WebTransportServer::accept_connection(TimePoint now, const Datagram& packet, const QuicConnectionId& id) {
   if (!has_long_header(packet.payload)) {
     if (budget_.has_budget(now, TrafficClass::kExcess)) {
       send_stateless_reply(now, packet.source, encode_stateless_reset(reset_secret_, id, packet.payload.size()),
                            TrafficClass::kExcess);
     }
-    return nullptr;
+    return;
   }
   const std::uint32_t address_tag = compute_reporter_tag(packet.source);
   const TrafficClass traffic_class = classify_handshake(now, address_tag);
-  if (!budget_.has_budget(now, traffic_class)) return nullptr;
+  if (!budget_.has_budget(now, traffic_class)) return;
   const bool is_full = get_session_count() >= config_.max_session_count;
   const std::optional<std::uint32_t> victim_index =
       is_full ? eviction_order_.find_victim(now, address_tag) : std::nullopt;
-  if (is_full && !victim_index) return nullptr;
+  if (is_full && !victim_index) return;
   const std::optional<InitialPacket> initial = parse_initial_packet(now, token_secret_, packet.source, packet.payload);
-  if (!initial) return nullptr;
+  if (!initial) return;
   if ((is_full || unauthenticated_count_ >= kMaxUnvalidatedCount) && initial->original_destination_id.empty()) {
     send_stateless_reply(now, packet.source, encode_retry(now, token_secret_, packet.source, *initial), traffic_class);
-    return nullptr;
+    return;
   }
   if (victim_index) {
     sessions_[*victim_index]->close_session(now);
@@ -232,7 +251,9 @@ WebTransportServer::Session* WebTransportServer::accept_connection(TimePoint now
   const std::uint32_t index = free_indexes_.back();
   free_indexes_.pop_back();
   sessions_[index] = std::make_unique<Session>(now, *this, index, packet.source, *initial, id, traffic_class);
-  return sessions_[index].get();
+  sessions_[index]->receive_packet(now, packet);
+  if (sessions_[index]->needs_retry())
+    send_stateless_reply(now, packet.source, encode_retry(now, token_secret_, packet.source, *initial), traffic_class);
 }
 
 TrafficClass WebTransportServer::classify_handshake(TimePoint now, std::uint32_t address_tag) {
@@ -261,6 +282,11 @@ const TlsContext& WebTransportServer::get_tls_context() {
     tls_.emplace(derive_certificate(config_.pool_secret, period_index));
   }
   return *tls_;
+}
+
+void WebTransportServer::release_peer(TimePoint now, const Endpoint& source) {
+  if (const auto entry = sessions_by_peer_.find(source); entry != sessions_by_peer_.end())
+    entry->second->release_former_address(now);
 }
 
 void WebTransportServer::send_burst(TimePoint now, const Burst& burst) {

@@ -22,7 +22,8 @@ struct WebTransportConfig {
   std::size_t max_session_count = 1024;
 };
 
-// Accepts browsers on a seeder's port. To the seeder, a session is a viewer at the address from which it was opened.
+// Accepts browsers on a seeder's port. To the seeder, a session is a viewer at the address from which it was opened,
+// until it has migrated and another client uses that address.
 class WebTransportServer : public Tunnel {
  public:
   WebTransportServer(const WebTransportConfig& config, TunnelOutput& output, TransportBudget& budget);
@@ -32,6 +33,7 @@ class WebTransportServer : public Tunnel {
   [[nodiscard]] bool has_peer(const Endpoint& destination) const override {
     return !sessions_by_peer_.empty() && sessions_by_peer_.contains(destination);
   }
+  void release_peer(TimePoint now, const Endpoint& source) override;
   void send_burst(TimePoint now, const Burst& burst) override;
   void process_timeouts(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_timeout() const override { return timeouts_.get_first_time(); }
@@ -42,8 +44,8 @@ class WebTransportServer : public Tunnel {
  private:
   class Session;
 
-  // Returns null unless `packet` starts a connection.
-  Session* accept_connection(TimePoint now, const Datagram& packet, const QuicConnectionId& id);
+  // Passes `packet` to a new session, if it starts a connection.
+  void accept_connection(TimePoint now, const Datagram& packet, const QuicConnectionId& id);
   // Counts a handshake from `address_tag`.
   TrafficClass classify_handshake(TimePoint now, std::uint32_t address_tag);
   void send_stateless_reply(TimePoint now, const Endpoint& destination, ByteView packet, TrafficClass traffic_class);

@@ -195,3 +195,10 @@ def test_stream_key_is_private_and_issues_nothing(deployment):
         result = run_braidcast(*arguments, "--key", path, "--output", deployment.directory / "other")
         assert result.returncode == 2
         assert "this is a stream key" in result.stderr
+
+
+def test_page_config_names_ports_that_browsers_block(deployment):
+    for seeders, status in [("127.0.0.1:6000,127.0.0.1:7100", 0), ("127.0.0.1:6000,127.0.0.1:10080", 2)]:
+        result = run_braidcast("page-config", "--key", deployment.seeder_key_path, "--seeders", seeders)
+        assert result.returncode == status
+        assert "browsers refuse to connect to port 6000" in result.stderr

@@ -16,9 +16,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     }
   }
 
-  static const std::array kValidPrefixes{
-      Bytes{}, encode_control_stream(),
-      encode_headers_frame({{":method", "CONNECT"}, {":protocol", "webtransport"}, {":path", kWebTransportPath}})};
+  static const std::array kValidPrefixes{Bytes{}, encode_control_stream(),
+                                         encode_headers_frame({{":method", "CONNECT"},
+                                                               {":protocol", "webtransport"},
+                                                               {":scheme", "https"},
+                                                               {":authority", "seeder"},
+                                                               {":path", kWebTransportPath}})};
   FuzzedDataProvider input(data, size);
   Http3Acceptor acceptor;
   std::set<std::int64_t> answered_ids;
@@ -33,6 +36,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                        "only the session stays open");
     }
   }
+  assert_invariant(!acceptor.receive_datagram({data, size}) || acceptor.get_session_id(), "a datagram needs a session");
   return 0;
 }
 

@@ -15,6 +15,8 @@ TunnelHost::TunnelHost(NodeHost& host, const TunnelFactory& make_tunnel, Datagra
       }) {}
 
 bool TunnelHost::receive_packet(TimePoint now, const Datagram& packet) {
+  if (has_message_type(packet.payload, MessageType::kHello) && tunnel_->has_peer(packet.source))
+    tunnel_->release_peer(advance_clock(now), packet.source);
   if (!is_quic_packet(packet.payload)) return false;
   receive_time_ = now;
   tunnel_->receive_packet(advance_clock(now), packet);

@@ -116,11 +116,12 @@ class ServingThreads::BudgetTimer {
 
 class ServingThreads::Worker : public ContentSink {
  public:
-  Worker(const SocketConfig& socket, const ServerNodeConfig& config, BudgetPool& pool, int index)
+  Worker(const SocketConfig& socket, const ServerNodeConfig& config, BudgetPool& pool, int index,
+         const Endpoint& advertised_endpoint)
       : host_(loop_, {.socket = socket, .has_receive_queues = true}, config),
         budget_timer_(host_, host_.get_node().server, pool, index) {
     host_.attach_server(host_.get_node().server);
-    accept_browsers(host_, host_.get_node().server, config.server.key, config.server.upload_cap);
+    accept_browsers(host_, host_.get_node().server, config.server.key, config.server.upload_cap, advertised_endpoint);
     thread_ = std::thread([this] { loop_.run_until_stopped(); });
   }
   Worker(const Worker&) = delete;
@@ -163,7 +164,7 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
     : NodeDecorator(host), seeder_(seeder), pool_(config.upload_cap, thread_count) {
   NodeDecorator::attach_node(seeder);
   host.attach_server(seeder.get_server());
-  accept_browsers(host, seeder.get_server(), config.key, config.upload_cap);
+  accept_browsers(host, seeder.get_server(), config.key, config.upload_cap, config.advertised_endpoint);
   budget_timer_ = std::make_unique<BudgetTimer>(host, seeder.get_server(), pool_, 0);
 
   socket.local_endpoint = host.get_socket()->get_local_endpoint();
@@ -178,7 +179,8 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
                               .upload_cap = config.upload_cap,
                               .unix_time_offset = config.unix_time_offset,
                               .process_id = seeder.get_server().get_process_id()};
-    workers_.push_back(std::make_unique<Worker>(socket, ServerNodeConfig{server, post_call}, pool_, index));
+    workers_.push_back(std::make_unique<Worker>(socket, ServerNodeConfig{server, post_call}, pool_, index,
+                                                config.advertised_endpoint));
     seeder.add_content_sink(*workers_.back());
   }
   attach_steering_program(*host.get_socket(), thread_count);

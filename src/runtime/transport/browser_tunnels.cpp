@@ -15,14 +15,25 @@ constexpr std::size_t kMinSessionCount = 256;
 // About 2 GB, and more than the sessions of the browsers that one thread can serve.
 constexpr std::size_t kMaxSessionCount = 32'768;
 
+bool has_address(const Endpoint& endpoint) {
+  return endpoint.address != Endpoint{}.address && endpoint.address != Endpoint::from_ipv4(0, 0).address;
+}
+
 }  // namespace
 
-void accept_browsers(NodeHost& host, Server& server, const SeederKey& key, DataRate upload_cap) {
+std::string make_server_name(const Endpoint& advertised_endpoint, const Endpoint& local_endpoint,
+                             const std::string& host_name) {
+  if (has_address(advertised_endpoint)) return format_endpoint(advertised_endpoint);
+  return format_endpoint(local_endpoint) + (has_address(local_endpoint) ? "" : " " + host_name);
+}
+
+void accept_browsers(NodeHost& host, Server& server, const SeederKey& key, DataRate upload_cap,
+                     const Endpoint& advertised_endpoint) {
   utsname machine{};
   check_system_call(uname(&machine), "uname");
   const WebTransportConfig config{
       .pool_secret = key.pool_secret,
-      .server_name = format_endpoint(host.get_socket()->get_local_endpoint()) + " " + machine.nodename,
+      .server_name = make_server_name(advertised_endpoint, host.get_socket()->get_local_endpoint(), machine.nodename),
       .read_unix_time = read_unix_time,
       .max_session_count =
           std::clamp(static_cast<std::size_t>(upload_cap / kCapPerSession), kMinSessionCount, kMaxSessionCount)};

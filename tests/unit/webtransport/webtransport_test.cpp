@@ -195,6 +195,24 @@ TEST_F(WebTransportTest, SessionSurvivesAnOutageAndAChangeOfAddress) {
   EXPECT_EQ(client.received, expected);
 }
 
+TEST_F(WebTransportTest, MigratedSessionYieldsItsFormerAddressToANewClient) {
+  Client& first = connect_client();
+  advance_time(1s);
+  const Endpoint reused_endpoint = std::exchange(first.endpoint, Endpoint::from_ipv4(0x7F000002, 9));
+  first.send_message(kHello);
+  advance_time(2s);  // ngtcp2 validates the address, and then the MTU.
+  Client& second = clients.emplace_back(*this, reused_endpoint);
+  second.send_message(kHello);
+  advance_time(1s);
+  for (Client* client : {&first, &second}) {
+    client->send_message(kHello);
+    advance_time(200ms);
+    const std::vector<Bytes> expected = send_media(server_host.last_source);
+    advance_time(200ms);
+    EXPECT_TRUE(client->received == expected);
+  }
+}
+
 TEST_F(WebTransportTest, RestartedServerEndsTheOldSessionWithinARoundTrip) {
   Client& client = connect_client();
   advance_time(1s);
