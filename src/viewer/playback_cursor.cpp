@@ -10,6 +10,11 @@ std::optional<Duration> compute_ingest_step(const DatedCommit& earlier, const Da
   return *later.ingest_time - *earlier.ingest_time;
 }
 
+GapEvent get_bounds(const Transition& transition) {
+  if (transition.kind == Transition::Kind::kContinuation) return make_exact_gap(0s);
+  return {0, transition.gap.min_duration, transition.gap.max_duration};
+}
+
 }  // namespace
 
 Transition PlaybackCursor::classify_commit(const DatedCommit& candidate) const {
@@ -25,7 +30,7 @@ Transition PlaybackCursor::classify_commit(const DatedCommit& candidate) const {
   const Transition transition =
       classify_transition(reference->commit, candidate.commit, compute_ingest_step(*reference, candidate));
   if (!missed_gap || !transition.is_playable()) return transition;
-  const GapEvent sum = add_gaps(missed_gap, {0, transition.gap.min_duration, transition.gap.max_duration});
+  const GapEvent sum = add_gaps(missed_gap, get_bounds(transition));
   return {Transition::Kind::kGap,
           {missed_gap->min_duration + transition.gap.duration, sum.min_duration, sum.max_duration}};
 }
@@ -74,8 +79,7 @@ void PlaybackCursor::record_skipped_commit(const DatedCommit& skipped) {
   const Transition transition = classify_commit(skipped);
   if (!transition.is_playable()) return;
   if (transition.kind == Transition::Kind::kGap || skipped.commit.media_size > 0) {
-    missed_gap = add_gaps(GapEvent{0, transition.gap.min_duration, transition.gap.max_duration},
-                          make_exact_gap(skipped.commit.duration));
+    missed_gap = add_gaps(get_bounds(transition), make_exact_gap(skipped.commit.duration));
   }
   reference = skipped;
   reported_duration =

@@ -76,6 +76,13 @@ TEST_F(ResumedRecordingTest, GapIncludesWhatTheEarlierOutputDropped) {
   expect_one_gap(4s, 0s);
 }
 
+TEST_F(ResumedRecordingTest, GapIsExactIfTheFirstSegmentContinuesADroppedOne) {
+  playout.resume_from_cursor(make_cursor(kJoinIndex - 1, make_exact_gap(3s)));
+  deliver_four_segments();
+  EXPECT_EQ(sum_reports_until(20s), 0s);
+  expect_one_gap(3s, 0s);
+}
+
 TEST_F(ResumedRecordingTest, GapOverAnEndOmitsTheIdleTime) {
   playout.resume_from_cursor(make_cursor(9));
   Segment segment = seal_next_stream();
