@@ -33,6 +33,8 @@ follows the viewer's join, is now one comparison of positions in `StartSelector`
   reported 4,221 ms for 2,000 ms on a late copy. The histories are equal, so the timestamps give the estimate, and the bounds cover both.
 - **Counting a waiting viewer from its Welcome** reports the pause in which it joined. Commits instead count pauses and name the last two,
   for 7 bytes in the history. On real processes, the error of A30 fell from 8 s to 1 ms. After three pauses, the viewer counts from its join.
+- **Adding a continuation's default bounds** to a gap made its maximum unknown. The checker's limit on widths found it: of the continuity
+  seeds 5,001 to 6,000, 24 had too wide a bound before the fix, and 2 after it (simulated).
 - **Timing a pipe's single write** marked a whole segment as late when SIGSTOP came directly after it. Only a write that is known to
   be incomplete is timed.
 

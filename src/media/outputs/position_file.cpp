@@ -35,11 +35,24 @@ struct StoredRecord {
   std::string fingerprint;
 };
 
+// A damaged record must not overflow the arithmetic on its values.
+bool is_in_range(Duration duration) {
+  constexpr Duration kMaxDuration{std::int64_t{1} << 55};
+  return duration > -kMaxDuration && duration < kMaxDuration;
+}
+
+Duration read_bounded_duration(WireReader& reader) {
+  const Duration duration = reader.read_duration();
+  reader.require_condition(is_in_range(duration));
+  return duration;
+}
+
 // The file has Unix times. One that lies in the future, after a step of the wall clock, would hold back new media.
 void convert_unix_times(PlaybackCursor& cursor) {
+  if (!cursor.reference) return;
   const Duration offset = std::max(read_unix_time_offset(), cursor.ingest_time - read_clock());
   cursor.ingest_time -= offset;
-  if (cursor.reference) cursor.reference->ingest_time.value() -= offset;
+  cursor.reference->ingest_time.value() -= offset;
 }
 
 ByteArray<kRecordSize> encode_record(const PositionFile::Record& record, const Sha256Digest& fingerprint) {
@@ -79,14 +92,14 @@ std::optional<StoredRecord> decode_record(std::string_view text) {
   if (has_reference) {
     cursor.last_segment = reader.read_u64();
     cursor.timeline = reader.read_u64();
-    cursor.position = reader.read_duration();
-    cursor.min_position = reader.read_duration();
-    cursor.reported_duration = reader.read_duration();
-    GapEvent gap{0, reader.read_duration(), reader.read_duration()};
+    cursor.position = read_bounded_duration(reader);
+    cursor.min_position = read_bounded_duration(reader);
+    cursor.reported_duration = read_bounded_duration(reader);
+    GapEvent gap{0, read_bounded_duration(reader), read_bounded_duration(reader)};
     if (!has_max_duration) gap.max_duration.reset();
     if (has_gap) cursor.missed_gap = gap;
-    cursor.ingest_time = TimePoint{reader.read_duration()};
-    const TimePoint reference_time{reader.read_duration()};
+    cursor.ingest_time = TimePoint{read_bounded_duration(reader)};
+    const TimePoint reference_time{read_bounded_duration(reader)};
     cursor.reference = {reader.read_commit(), reference_time};
   }
   return reader.is_valid() ? std::optional(stored) : std::nullopt;
@@ -108,6 +121,8 @@ std::optional<StoredRecord> parse_version_3_record(const std::string& text) {
   stream >> signature >> commit.descriptor.segment >> commit.descriptor.timeline >> position_us >> unix_time_us >>
       skipped_us >> has_stream_ended >> size >> pending_size >> stored.fingerprint;
   if (!stream || signature != kVersion3Signature) return std::nullopt;
+  if (!std::ranges::all_of(std::array{position_us * 1us, unix_time_us * 1us, skipped_us * 1us}, is_in_range))
+    return std::nullopt;
   if (commit.descriptor.segment == 0) return stored;
   commit.descriptor.position = position_us * 1us;
   std::string commit_text;

@@ -12,6 +12,7 @@
 
 #include <csignal>
 #include <future>
+#include <random>
 
 #include "common/error.h"
 #include "common/file_descriptor.h"
@@ -314,6 +315,24 @@ TEST(RecordingFileTest, ContinuesARecordingWithAPositionFileOfVersion3) {
     EXPECT_EQ(open_output_target(path, "")->write_segment(make_numbered_segment(9)), 0);
     EXPECT_EQ(std::filesystem::file_size(path), (is_cut_off ? 4700 : 6580) + kTsPacketSize);
     EXPECT_EQ(read_cursor(path).last_segment, 9);
+  }
+}
+
+TEST(RecordingFileTest, DamagedPositionRecordsGiveNoValueThatOverflows) {
+  const TemporaryPath file;
+  const std::filesystem::path path = file.path;
+  const std::string position_path = path.parent_path() / ('.' + path.filename().string() + ".position");
+  open_output_target(path, "")->write_segment(make_numbered_segment(7));
+  const std::array originals{read_file_bytes(position_path),
+                             read_file_bytes(BRAIDCAST_SOURCE_DIRECTORY "/tests/fixtures/recording_v3/position.txt")};
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (int index = 0; index < 1000; ++index) {
+    Bytes bytes = originals.at(index % 2);
+    for (int count = 0; count < 8; ++count) bytes[random() % bytes.size()] = static_cast<std::uint8_t>(random());
+    if (index % 5 == 0) bytes.resize(random() % bytes.size());
+    std::ofstream(position_path) << std::string(bytes.begin(), bytes.end());
+    const auto record = PositionFile(path).read_record().value_or(PositionFile::Record{});
+    EXPECT_LT(abs(record.cursor.position), Duration::max() / 8) << index;
   }
 }
 
