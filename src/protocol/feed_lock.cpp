@@ -47,11 +47,12 @@ std::optional<FeedLock> update_lock(std::optional<FeedLock> lock, const Commit& 
 std::optional<FeedLock> restrict_lock_to_loop(std::optional<FeedLock> lock,
                                               const std::optional<FeedLock>& previous_lock, const Commit& commit,
                                               const SearchResult& result, Duration period) {
-  if (lock && lock->evidence == Evidence::kDelayed) {
-    const bool precedes_loop = lock == previous_lock && lock->lag > 0s;
-    if (!precedes_loop) lock->evidence = Evidence::kAmbiguous;
-    return lock;
-  }
+  // A late lock from before the loop keeps its iteration.
+  if (lock && lock == previous_lock && lock->lag > 0s) return lock;
+  if (lock && lock->evidence == Evidence::kDelayed) lock->evidence = Evidence::kAmbiguous;
+  // The window has several iterations, of which a search may find only some.
+  if (lock && lock != previous_lock && lock->evidence != Evidence::kAmbiguous && period <= 2 * kDatingTolerance)
+    return std::nullopt;
   if (lock && (lock->evidence != Evidence::kTentative || abs(lock->lag) <= kDatingTolerance)) return lock;
   for (const Match& match : result.matches) {
     const Duration phase = abs(match.lag) % period;

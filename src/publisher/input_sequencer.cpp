@@ -229,18 +229,26 @@ Predecessor InputSequencer::make_predecessor(TimePoint now, const Commit& commit
           TimePoint{signed_time - pipeline_.get_clock_offset()}, now};
 }
 
+void InputSequencer::cut_input_after(const Commit& commit) {
+  const StreamTracker::Location* location = tracker_.find_location(commit.descriptor.segment);
+  if (location != nullptr && location->end_offset > buffer_.get_begin_offset())
+    buffer_.split_segment(location->end_offset, commit.get_end_position() - location->position_offset);
+}
+
 bool InputSequencer::resume_stream(TimePoint now) {
   update_locks(now);
   if (is_seeking() || awaits_history(now) || is_file_abandoned(now)) return false;
+  // A stream that has ended within a segment of this input lacks the rest of that segment.
+  if (const auto* last =
+          tracker_.find_record([](const auto& each) { return each.location && each.commit.flags.is_end_of_stream; }))
+    cut_input_after(last->commit);
   const std::optional<Succession> point =
       plan_succession({config_, buffer_, tracker_, now, resume_offset_}, predecessor_);
   if (!buffer_.get_segments().empty()) wait_start_time_ = std::min(wait_start_time_, now);
   if (!point) return false;
   const Commit* commit = predecessor_ ? &predecessor_->commit : nullptr;
   // A timeout of the predecessor's segmenter may have cut where this one's has not.
-  if (const auto* location = commit != nullptr ? tracker_.find_location(commit->descriptor.segment) : nullptr;
-      location != nullptr && location->end_offset == point->offset)
-    buffer_.split_segment(point->offset, commit->get_end_position() - location->position_offset);
+  if (commit != nullptr) cut_input_after(*commit);
   // The input has ended with nothing to add, and the viewers must still learn of the end.
   if (buffer_.find_segment(point->offset) == nullptr) buffer_.detach_end_marker();
 

@@ -87,6 +87,7 @@ class InputSequencer {
   // The newest commit, or an earlier one if this input can replace the segments after it and they fail `is_held`.
   [[nodiscard]] const Commit* select_predecessor(TimePoint now,
                                                  const std::function<bool(const Commit&)>& is_held) const;
+  void cut_input_after(const Commit& commit);
   bool resume_stream(TimePoint now);
   void log_succession(const Commit& predecessor, const Succession& point);
   // Accounts for the gap before `segment`, unless the succession has.

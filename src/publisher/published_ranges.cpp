@@ -6,8 +6,9 @@ namespace braidcast {
 
 void PublishedRanges::add_match(const Commit& commit, const FeedLock& lock) {
   const InputOffset offset = commit.offset + lock.displacement;
-  // A file that has followed another input may have joined the stream at any offset.
-  const bool starts_at_zero = commit.file_fingerprint == 0 || commit.previous_run == 0;
+  // A file's run that is named after its first segment may have begun at any offset.
+  const bool starts_at_zero =
+      commit.file_fingerprint == 0 || commit.run < commit.descriptor.timeline || commit.run > commit.descriptor.segment;
   const InputOffset begin_offset =
       starts_at_zero ? std::max(offset - std::min(offset, commit.offset), lock.input_run) : offset;
   Range& range =

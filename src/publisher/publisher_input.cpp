@@ -132,7 +132,11 @@ StandbyId Publisher::get_offered_standby_id(TimePoint now) {
   const StreamTracker& tracker = sequencer_.get_tracker();
   const bool has_input = tracker.has_passed_stream() || (input_.is_flowing(now) && !input_.has_ended);
   if (!has_input || input_.is_in_missed_stream || handover_.is_shutting_down()) return 0;
-  const bool is_exact = tracker.has_same_feed() && !input_.has_recent_loss(now);
+  const auto has_wrong_delay = [&] {
+    const std::optional<FeedLock>& lock = tracker.get_records().rbegin()->second.lock;
+    return lock && lock->evidence >= FeedLock::Evidence::kDelayed;
+  };
+  const bool is_exact = tracker.has_same_feed() && !has_wrong_delay() && !input_.has_recent_loss(now);
   // The active publisher holds its last segment back while a standby is on offer, so only it can compare the two ends.
   const bool is_at_last_segment =
       input_.has_ended &&

@@ -22,11 +22,13 @@ std::optional<bool> SegmentSearch::compare_range(const InputBuffer& buffer, cons
   if (has_match_at(offset)) return true;
   if (std::ranges::count(different_offsets_, offset) > 0) return false;
   if (!buffer.contains_range(offset, commit.media_size)) return std::nullopt;
-  if (compute_segment_digest(key, buffer.copy_media(offset, offset + commit.media_size)) != commit.digest) {
+  const InputSegment& segment = buffer.get_segment_at(offset);
+  // Filler is equal on both sides of a gap.
+  if (buffer.has_gap_within(segment.input_run, offset + commit.media_size) ||
+      compute_segment_digest(key, buffer.copy_media(offset, offset + commit.media_size)) != commit.digest) {
     different_offsets_.push_back(offset);
     return false;
   }
-  const InputSegment& segment = buffer.get_segment_at(offset);
   occurrences_[offset] = {segment.input_run, segment.find_arrival_time(offset)};
   return true;
 }

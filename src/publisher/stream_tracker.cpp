@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/media_digest.h"
+
 namespace braidcast {
 namespace {
 
@@ -29,8 +31,8 @@ void StreamTracker::add_commit(const Commit& commit) {
     if (record.commit.digest != commit.digest || other.timeline != added.timeline || commit.duration < kCutTolerance ||
         distance < commit.duration)
       continue;
-    std::optional<Duration>& period = (segment > added.segment ? record : entry->second).loop_period;
-    period = std::min(period.value_or(distance), distance);
+    for (Record* each : {&record, &entry->second})
+      each->loop_period = std::min(each->loop_period.value_or(distance), distance);
   }
   if (records_.size() <= kMaxRecordCount) return;
   records_.erase(records_.begin());
@@ -79,6 +81,7 @@ void StreamTracker::update_locks(TimePoint now) {
   };
   std::map<RunId, RunState> runs;
   const Record* previous = nullptr;
+  const Record* last_repeat = nullptr;
   SegmentNumber measured_epoch = 0;
   Duration measured_lag{};  // Of the last proven match, which replaces the declared delays within its epoch.
   for (auto& [segment, record] : records_) {
@@ -87,6 +90,12 @@ void StreamTracker::update_locks(TimePoint now) {
     const TimePoint declared_time{commit.descriptor.ingest_time.time_since_epoch() - commit.ingest_delay + feed_delay_ -
                                   (clock != clock_offsets_.end() ? clock->second : config_.clock_offset)};
     record.expected_time = declared_time + (commit.descriptor.epoch == measured_epoch ? measured_lag : 0s);
+    if (record.loop_period) last_repeat = &record;
+    std::optional<Duration> loop_period;
+    // The rest of an iteration has yet to recur.
+    if (last_repeat != nullptr && abs(commit.descriptor.position - last_repeat->commit.descriptor.position) <=
+                                      std::clamp(last_repeat->loop_period.value(), kMaxRepeatAge, kMaxCopyLag))
+      loop_period = last_repeat->loop_period;
     RunState& run = runs[commit.run];
     // Only a proof is final. The input that follows may still change any other lock.
     if (!record.is_proven() && is_concurrent(commit)) {
@@ -95,7 +104,7 @@ void StreamTracker::update_locks(TimePoint now) {
       // A wrong delay outlasts the run.
       if (!run.lock && previous != nullptr && previous->lock && !previous->is_locked())
         record.lock = FeedLock{.run = commit.run, .evidence = Evidence::kAmbiguous, .lag = previous->lock->lag};
-      config_.file ? update_file_lock(record) : update_live_lock(now, record, previous);
+      config_.file ? update_file_lock(record) : update_live_lock(now, record, loop_period);
       if (record.is_locked() && old_location && old_location->end_offset == record.get_end_offset()) {
         record.location = old_location;
       } else if (record.is_locked()) {
@@ -115,7 +124,7 @@ void StreamTracker::update_locks(TimePoint now) {
   }
 }
 
-void StreamTracker::update_live_lock(TimePoint now, Record& record, const Record* previous) {
+void StreamTracker::update_live_lock(TimePoint now, Record& record, std::optional<Duration> loop_period) {
   const Commit& commit = record.commit;
   const bool has_gap =
       record.is_locked() && buffer_.has_gap_within(record.lock.value().input_run, record.get_end_offset());
@@ -125,19 +134,17 @@ void StreamTracker::update_live_lock(TimePoint now, Record& record, const Record
            .value_or(true);
   SearchResult result;
   // On a loop, an input that has stopped is more likely cut off than an earlier copy that has ended.
-  const TimePoint silence_end_time = record.loop_period || find_loop_period() ? kDistantPast : now;
+  const TimePoint silence_end_time = loop_period ? kDistantPast : now;
   const bool is_contradicted = has_gap || has_other_bytes;
   if (is_contradicted || !record.lock || record.lock->evidence != Evidence::kProven)
     result = record.search.search_input(buffer_, config_.digest_key, commit, record.expected_time, silence_end_time);
   result.contradicts_lock = is_contradicted;
   if (!clock_offsets_.contains(commit.descriptor.epoch)) result.min_lag = result.max_lag = 0s;
   const std::optional<FeedLock> lock = update_lock(record.lock, commit, result);
-  const bool precedes_loop = !record.loop_period && lock && lock->evidence == Evidence::kDelayed;
-  const std::optional<Duration> period = record.loop_period || precedes_loop ? record.loop_period : find_loop_period();
-  record.lock = period ? restrict_lock_to_loop(lock, record.lock, commit, result, *period) : lock;
+  record.lock = loop_period ? restrict_lock_to_loop(lock, record.lock, commit, result, *loop_period) : lock;
   // Only one of the two feeds has left the loop, so they are whole iterations apart.
-  if (!record.lock && has_other_bytes && previous != nullptr && previous->loop_period)
-    record.lock = FeedLock{.run = commit.run, .evidence = Evidence::kAmbiguous, .lag = *previous->loop_period};
+  if (!record.lock && loop_period && (has_other_bytes || (!result.matches.empty() && !find_loop_period())))
+    record.lock = FeedLock{.run = commit.run, .evidence = Evidence::kAmbiguous, .lag = *loop_period};
 }
 
 // The offsets of a file's run are those of the file, so one digest decides.
@@ -259,7 +266,14 @@ std::optional<Duration> StreamTracker::find_loop_period() const {
   Duration duration{};
   for (auto entry = records_.rbegin(); entry != records_.rend() && duration <= kMaxRepeatAge; ++entry) {
     if (entry->second.loop_period) return entry->second.loop_period;
-    duration += entry->second.commit.duration;
+    const Commit& commit = entry->second.commit;
+    const auto has_same_head = [&](const Record& each) {
+      return &each.commit != &commit && each.commit.head_digest == commit.head_digest;
+    };
+    // A new keyframe ends the loop.
+    if (commit.flags.starts_with_keyframe && commit.media_size >= kHeadSize && find_record(has_same_head) == nullptr)
+      break;
+    duration += commit.duration;
   }
   return std::nullopt;
 }

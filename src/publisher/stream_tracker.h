@@ -36,7 +36,7 @@ class StreamTracker {
   struct Record {
     Commit commit;
     InputOffset input_size = 0;           // When the commit became known.
-    std::optional<Duration> loop_period;  // The distance to the last segment of its timeline with the same bytes.
+    std::optional<Duration> loop_period;  // The distance to the nearest segment of its timeline with the same bytes.
     SegmentSearch search;
     std::optional<FeedLock> lock;
     std::optional<Location> location;  // Present if the input has its bytes at the locked offset.
@@ -95,7 +95,7 @@ class StreamTracker {
 
  private:
   void detect_missed_end(TimePoint now);
-  void update_live_lock(TimePoint now, Record& record, const Record* previous);
+  void update_live_lock(TimePoint now, Record& record, std::optional<Duration> loop_period);
   void update_file_lock(Record& record);
   // `previous` is the last located record of the same run, or null.
   [[nodiscard]] std::optional<Location> locate_record(const Record& record, const Record* previous) const;

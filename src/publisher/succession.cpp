@@ -137,7 +137,7 @@ class Planner {
 
   // Returns std::nullopt until the input can tell.
   [[nodiscard]] std::optional<bool> may_be_copy() const {
-    if (record_.is_locked() || anchor_ != nullptr) return true;
+    if (record_.lock || anchor_ != nullptr) return true;
     if (!uses_timestamps_) {
       // Only a whole segment can match a commit.
       const auto& segments = buffer_.get_segments();

@@ -159,3 +159,41 @@ def test_file_of_still_pictures_causes_no_takeover(deployment, tmp_path):
     wait_until(lambda: standby.read_events("published") or primary.poll() is not None, "a takeover or an exit", 120)
     if standby.read_events("published"):
         pytest.fail("the standby has published a segment")
+
+
+def test_declared_delay_keeps_a_late_standby_in_the_iteration_of_a_loop(deployment):
+    media = encode_media(2) * 6
+    standby_address = allocate_address()
+    deployment.start_seeders(4, "--publisher", f"{deployment.publisher_address},{standby_address}")
+    primary = Feed(deployment, "srt")
+    standby = Feed(deployment, "srt", "--standby", "--feed-delay-ms", "2120", address=standby_address)
+    primary.publisher.wait_for_log("publishing with")
+    viewer = deployment.start_viewer()
+    primary.start_sending(media, 12, 0.5)
+    standby.start_sending(media, 12, 2.5)
+    primary.publisher.wait_for_events("published", 7)
+    primary.publisher.kill()
+    standby.publisher.wait_for_log("at the next byte")
+    wait_until(lambda: viewer.output_path.stat().st_size >= len(media), "all media")
+    published = primary.publisher.read_events("published") + standby.publisher.read_events("published")
+    assert sum(event["size_bytes"] for event in published) < len(media) * 7 // 6
+    assert viewer.output_path.read_bytes() == media
+
+
+def test_restart_of_all_servers_continues_a_named_file_and_never_repeats_it(deployment, tmp_path):
+    path = tmp_path / "input.ts"
+    path.write_bytes(encode_media(5))
+    seeders = deployment.start_seeders(3)
+    first = deployment.start_publisher(path, "--broadcast-id", "final")
+    first.wait_for_events("published", 2)
+    first.terminate()
+    assert first.wait(timeout=20) == 0
+    for seeder in seeders:
+        seeder.kill()
+    deployment.start_seeders(3)
+    second = deployment.start_publisher(path, "--broadcast-id", "final")
+    assert second.wait(timeout=40) == 0
+    third = deployment.start_publisher(path, "--broadcast-id", "final")
+    assert third.wait(timeout=40) == 0
+    sizes = [event["size_bytes"] for each in (first, second, third) for event in each.read_events("published")]
+    assert sum(sizes) == path.stat().st_size

@@ -256,6 +256,16 @@ TEST(PublisherReturnTest, LongerFileAddsOnlyWhatTheEndedStreamLacks) {
   EXPECT_EQ(result.exits.at(0).error, "");
 }
 
+TEST(PublisherReturnTest, LongerFileContinuesWithinTheSegmentInWhichTheStreamHasEnded) {
+  const SuccessionResult result = simulate_succession(
+      {{{.kind = kFile, .start_time = -400ms, .input_duration = 10'480ms},
+        {.kind = kFile, .start_time = -400ms, .disconnect_time = 8s, .reconnect_time = 20s, .is_standby = true},
+        kNextStreamPublisher},
+       30s});
+  EXPECT_EQ(sum_published_duration(result), 12s + 2s) << result.log;
+  EXPECT_EQ(result.exits.at(1).outcome, InputOutcome::kIncomplete) << "no viewer plays before the first keyframe";
+}
+
 TEST(PublisherReturnTest, PublisherOfAnEndedStreamDoesNotEndTheNext) {
   for (const InputKind kind : {kFile, kPipe}) {
     for (const Duration kill_time : {16'500ms, 18'500ms}) {

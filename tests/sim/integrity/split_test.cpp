@@ -46,12 +46,12 @@ TEST(SplitTest, ViewersWithoutSendersRaiseTheEpochOfARestartedPool) {
   EXPECT_EQ(result.report.total.skipped_segments, 8 * 7);  // Each viewer lacks the seven segments without a publisher.
 }
 
-// Expected failure: neither side of a split knows the other's numbers, so the lower epoch publishes later media.
-TEST(SplitTest, KnownIssueNumbersAscendAcrossBothSides) {
+// Neither side of a split knows the other's numbers, so the lower epoch publishes later media.
+TEST(SplitTest, EachViewersNumbersAscendAlthoughThoseOfTheTwoSidesInterleave) {
   const SimulationResult result = simulate_sites(R"({action = "split", target = "west", at_s = 6.1},
       {action = "partition", target = "home", count = "all", at_s = 6, duration_s = 8},
       {action = "kill", target = "west", at_s = 11})");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.report.violations.counts[static_cast<int>(Promise::kIntegrity)], 0), "");
+  expect_ordered_playback(result);
 }
 
 std::int64_t count_recovery_violations(int seed, std::string_view viewer_keys, std::string_view faults) {

@@ -262,14 +262,13 @@ TEST(GapReportTest, ViewersContinueAfterAllServersRestartWithAClockThatIsBehind)
   expect_reported_duration(result, 1s, 8100ms);
 }
 
-// Expected failure: no running server knows the earlier numbers, and the new publisher's clock is below them.
-TEST(GapReportTest, KnownIssueNumbersDecreaseAfterAllServersRestartWithAClockThatIsBehind) {
+// No running server knows the earlier numbers, and the new publisher's clock is below them.
+TEST(GapReportTest, EachViewersNumbersAscendAfterAllServersRestartWithAClockThatIsBehind) {
   const std::string faults = format_fault("kill", "east", 8.5, 60) + format_fault("kill", "west", 8.5, 1) +
                              R"({action = "partition", target = "home", count = "all", at_s = 8.5, duration_s = 7},)";
   const SimulationResult result =
       simulate_scenario(make_site_scenario(kStandby, faults, 1), {.publisher_clock_leads = {60s, 0s}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.report.violations.counts[static_cast<std::size_t>(Promise::kIntegrity)], 0),
-                          "");
+  expect_ordered_playback(result);
 }
 
 TEST(GapReportTest, RestartOfAllServersIsReportedExactlyAndUnderAscendingNumbers) {

@@ -50,6 +50,21 @@ inline int get_seed_count(int default_count) {
   return text != nullptr ? std::stoi(text) : default_count;
 }
 
+// For a feed with one clock: each viewer plays ascending numbers, and later media under each.
+inline void expect_ordered_playback(const SimulationResult& result) {
+  const NodeRange viewers = result.world.get_viewers();
+  for (NodeIndex viewer = viewers.begin; viewer < viewers.end; ++viewer) {
+    Commit previous;
+    for (const auto& [time, event] : result.find_events<PlayedEvent>(viewer)) {
+      EXPECT_GT(event.segment.commit.descriptor.segment, previous.descriptor.segment);
+      if (event.segment.commit.media_size == 0) continue;
+      EXPECT_GT(event.segment.commit.end_timestamp, previous.end_timestamp);
+      previous = event.segment.commit;
+    }
+    EXPECT_NE(previous.descriptor.segment, 0);
+  }
+}
+
 // Succeeds if every promise and every limit held.
 inline testing::AssertionResult check_report(const Report& report) {
   return testing::AssertionResult(report.has_passed()) << format_report_summary(report);

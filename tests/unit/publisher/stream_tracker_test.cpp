@@ -166,6 +166,31 @@ TEST_F(StreamTrackerTest, ShortSegmentOfAnOldIterationDoesNotFixTheLock) {
   EXPECT_EQ(plan_takeover(commit).junction, Junction::kSameRun);
 }
 
+TEST_F(StreamTrackerTest, CopyThatStaysInALoopWhichTheStreamHasLeftRepeatsNothing) {
+  const auto get_content = [](int index) { return index < 12 ? index % 2 : index; };
+  Commit commit;
+  now_ += 4s;
+  for (int index = 0; index < 26; ++index) {
+    if (index >= 4) append_segment(get_content(index - 4));
+    if (index < 13) commit = add_commit(commit, get_content(index));
+    if (index == 14) {
+      const TimePoint time{commit.descriptor.position};
+      EXPECT_FALSE(plan_succession({config_, buffer_, tracker_, now_}, Predecessor{commit, time, time, now_}));
+    }
+  }
+  EXPECT_GE(plan_takeover(commit).offset, 13 * kSegmentSize);
+}
+
+TEST_F(StreamTrackerTest, MatchDoesNotSpanAGapOfTheInput) {
+  const Bytes media = sample::generate_media(kSegmentSize, 1);
+  for (const ByteView half : {ByteView(media).first(940), ByteView(media).last(940)}) {
+    buffer_.append_media(now_, half);
+    buffer_.finish_segment(now_ += 1s, {}, 500ms, 0);
+    buffer_.add_gap({500ms, 500ms, 500ms}, Junction::kBreak);
+  }
+  EXPECT_EQ(tracker_.find_location(add_commit({}, 1).descriptor.segment), nullptr);
+}
+
 TEST_F(StreamTrackerTest, FileSeeksToTheNewestCommitAndReturnsIfItsBytesDiffer) {
   constexpr InputOffset kOffset = InputOffset{10} << 30;
   config_.file = {1, 2 * kOffset};
