@@ -8,6 +8,7 @@
 
 #include "fuzz/fuzz_support.h"
 #include "media/outputs/stream_hub.h"
+#include "media/sources/repeat_filter.h"
 #include "media/ts/duplicate_filter.h"
 #include "media/ts/format_check.h"
 #include "media/ts/input_loss_detector.h"
@@ -126,11 +127,15 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
 
   InputLossDetector loss_detector;
   DuplicateFilter duplicate_filter;
+  RepeatFilter repeat_filter;
   const auto append_packets = [&](const PacketFramer::Result& result) {
     framed.insert(framed.end(), result.packets.begin(), result.packets.end());
     const auto continuity =
         static_cast<Continuity>(kind == InputKind::kNetwork ? input.ConsumeIntegralInRange(0, 3) : 0);
-    segmenter.append_packets(now, result.packets, continuity);
+    if (continuity == Continuity::kNewSender) repeat_filter.change_sender(now, {});
+    std::vector<PacketRun> runs;
+    repeat_filter.filter_run({now, result.packets, continuity}, runs);
+    for (const PacketRun& run : runs) segmenter.append_packets(now, run.packets, run.continuity, run.sender_change);
     if (result.packets.empty()) return;
     const bool is_repeated =
         duplicate_filter.read_datagram(now, result.packets, 0) != DuplicateFilter::Classification::kNew;

@@ -603,6 +603,7 @@ TEST_F(LoopedFeedTest, ReconnectionEqualsACopyThatIsOneIterationLateAndIsReporte
 }
 
 TEST_F(LoopedFeedTest, NewIterationIsNoReasonToPassTheStreamToAStandby) {
+  keyframe_interval = 8s;  // The packets of an iteration are then no multiple of 16.
   encode_loop(32s);
   add_rtp_headers(datagrams);
   EXPECT_THAT(ingest_datagrams(datagrams).damaged_indexes, IsEmpty());
