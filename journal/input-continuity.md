@@ -46,6 +46,9 @@ The last two were found only by `InputContinuityTest`, which sends ffmpeg's clip
 each break with the true source offset. A real RTMP reconnection found one more: audio that was ahead of the last frame moved that point to the
 end of the silence, and 3.6 s were estimated as 0.
 
+The final code passes 1,000 fresh seeds in virtual time: `FIRST_SEED=900000 SEED_COUNT=1000 build/media_test --gtest_filter='InputContinuity*'`. With the
+comparison switched off on loops, 9 of its 60 default seeds repeat media.
+
 ## A timestamp jump on a pipe
 
 The pacer recognized a jump only after 500 ms without pacing, so one during the drain of a lead froze the stream for 7.8 s. Moving the origin on arrival would release
