@@ -56,7 +56,7 @@ def write_messages(events_file):
     while message := messages.get():
         line, media = message.split(b"\n", 1)
         event = json.loads(line)
-        if event["event"] in ("played", "skipped"):
+        if event["event"] in ("played", "skipped", "gap"):
             sys.stdout.buffer.write(media)
             sys.stdout.flush()
             print(json.dumps(event | {"decoder_input_size": len(media)}), file=events_file, flush=True)

@@ -17,7 +17,7 @@ import time
 
 from capture import Capture
 from client import Client
-from encoder import Feed
+from encoder import LOOP_CLIP_NAME, Feed
 from media import restore_browser_output
 from network import Network
 from record import FEED_DATAGRAM_SIZE, SOURCE_BIT_RATE, SOURCE_SIZE, TS_PACKET_SIZE, Record, Run
@@ -71,6 +71,10 @@ class Process:
         events_path = pathlib.Path(f"{self.path_prefix}.events")
         if events_path.exists():
             self.run.events = [json.loads(line) for line in events_path.read_text().splitlines()]
+        # A gap has the number of the segment that it precedes, and becomes a field of that segment's event.
+        gaps = {event["segment"]: event for event in self.run.get_events("gap")}
+        self.run.events = [event | {"gap": gaps.get(event.get("segment"))} for event in self.run.events
+                           if event["event"] != "gap"]
         for event in self.run.events:
             event["duration_s"] = event.get("duration_ms", 1000) / 1000
             for field in ("time", "ingest_time"):
@@ -102,6 +106,12 @@ class Deployment:
         source = b"".join(self.executable.with_name(f"{name}.ts").read_bytes() for name in encoder_names)
         size = duration_s and duration_s * SOURCE_BIT_RATE // 8 // TS_PACKET_SIZE * TS_PACKET_SIZE
         self.record.source = source[:size]
+
+    def select_loop(self):
+        """The encoder sends one clip again and again, with the same bytes and timestamps."""
+        clip = self.executable.with_name(LOOP_CLIP_NAME).read_bytes()
+        self.record.loop_size = len(clip)
+        self.record.source = (clip * (SOURCE_SIZE // len(clip) + 1))[:SOURCE_SIZE]
 
     def expect_completion(self, names):
         for name in names:

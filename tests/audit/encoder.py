@@ -17,18 +17,24 @@ SRT_LATENCY_S = 0.12
 # All show the same pictures. The last has other bytes, timestamps and keyframe times.
 ENCODER_OPTIONS = {"keyframes_1s": "-g 25", "keyframes_2s": "-g 50",
                    "independent_2s": "-g 50 -force_key_frames 0.68 -aq-mode 2 -output_ts_offset 1000"}
+LOOP_CLIP_NAME = "loop.ts"
+LOOP_DURATION_S = 7
+
+
+def encode_clip(path, duration_s, options):
+    subprocess.run(
+        f"ffmpeg -nostdin -loglevel error -y -f lavfi -i testsrc2=size=480x270:rate={FRAME_RATE} -f lavfi "
+        f"-i anoisesrc=seed=1 -t {duration_s} -vf noise=alls=20:allf=t -c:v libx264 -threads 2 -preset ultrafast "
+        f"{options} -sc_threshold 0 -b:v 3600k -maxrate 3600k -bufsize 400k -c:a mp2 "
+        f"-muxrate {SOURCE_BIT_RATE}".split() + [path], check=True)
 
 
 def encode_sources(directory):
     def encode_source(name):
-        path = directory / f"{name}.ts"
-        subprocess.run(
-            f"ffmpeg -nostdin -loglevel error -y -f lavfi -i testsrc2=size=480x270:rate={FRAME_RATE} -f lavfi "
-            f"-i anoisesrc=seed=1 -t {SOURCE_SIZE * 8 / SOURCE_BIT_RATE + 1} -vf noise=alls=20:allf=t -c:v libx264 "
-            f"-threads 2 -preset ultrafast {ENCODER_OPTIONS[name]} -sc_threshold 0 -b:v 3600k -maxrate 3600k "
-            f"-bufsize 400k -c:a mp2 -muxrate {SOURCE_BIT_RATE}".split() + [path], check=True)
-        os.truncate(path, SOURCE_SIZE)
+        encode_clip(directory / f"{name}.ts", SOURCE_SIZE * 8 / SOURCE_BIT_RATE + 1, ENCODER_OPTIONS[name])
+        os.truncate(directory / f"{name}.ts", SOURCE_SIZE)
 
+    encode_clip(directory / LOOP_CLIP_NAME, LOOP_DURATION_S, ENCODER_OPTIONS["keyframes_1s"])
     with concurrent.futures.ThreadPoolExecutor() as executor:
         list(executor.map(encode_source, ENCODER_OPTIONS))
 

@@ -1,9 +1,10 @@
 """Maps what was published, played and reported to the encoder's media. Times that end in _s count from its start."""
 
+import bisect
 import collections
 import itertools
 
-from record import SOURCE_SIZE, TS_PACKET_SIZE, compute_media_time
+from record import EPOCH_DISTANCE, FEED_DATAGRAM_SIZE, SOURCE_SIZE, TS_PACKET_SIZE, compute_media_time
 
 GAP_TOLERANCE_S = 0.1
 VIDEO_PID, AUDIO_PID = 0x100, 0x101  # ffmpeg's defaults.
@@ -11,7 +12,8 @@ VIDEO_PID, AUDIO_PID = 0x100, 0x101  # ffmpeg's defaults.
 # `output_end` is its end offset in the player's input. `reports` are the skip reports up to the next played segment.
 PlayedSegment = collections.namedtuple("PlayedSegment", "event offset start_s end_s output_end reports")
 # What lies between two played segments. Its duration is 0 if nothing is missing, and negative if media is repeated.
-Gap = collections.namedtuple("Gap", "time duration_s changes_encoder reports")
+# `event` is the viewer's `gap` event, or None.
+Gap = collections.namedtuple("Gap", "time duration_s changes_encoder reports event")
 
 
 def select_packets(stream, pids):
@@ -52,6 +54,15 @@ def locate_publications(record):
     return publications
 
 
+def select_iteration(record, viewer, event, offsets):
+    """Returns the occurrence of `offsets` in a loop that the harness sent one live delay before `event` played it."""
+    lag_s = next((run.feed_lag_s for run in record.get_runs("publish") for published in run.get_events("published")
+                  if abs(published["segment"] - event["segment"]) < EPOCH_DISTANCE), 0)
+    sent_size = bisect.bisect(record.feed_times, event["time"] - viewer.live_delay_s - lag_s) * FEED_DATAGRAM_SIZE
+    shift = round((sent_size - offsets.start) / record.loop_size) * record.loop_size
+    return range(offsets.start + shift, offsets.stop + shift)
+
+
 def list_played_segments(record, viewer):
     """Returns those that hold consecutive bytes of the source."""
     segments, output_end, next_offset = [], 0, 0
@@ -62,6 +73,8 @@ def list_played_segments(record, viewer):
             output_end += event["size_bytes"]
             content = viewer.output[output_end - event["size_bytes"]:output_end]
             offsets = record.locate_content(content, next_offset, follows_gap=bool(segments and segments[-1].reports))
+            if offsets and record.loop_size:
+                offsets = select_iteration(record, viewer, event, offsets)
             if offsets:
                 next_offset = offsets.stop
                 segments.append(PlayedSegment(event, offsets.start, compute_media_time(offsets.start),
@@ -71,7 +84,7 @@ def list_played_segments(record, viewer):
 
 def list_gaps(record, viewer):
     return [Gap(record.feed_times[0] + first.end_s, second.start_s - first.end_s,
-                first.offset // SOURCE_SIZE != second.offset // SOURCE_SIZE, first.reports)
+                first.offset // SOURCE_SIZE != second.offset // SOURCE_SIZE, first.reports, second.event.get("gap"))
             for first, second in itertools.pairwise(list_played_segments(record, viewer))]
 
 

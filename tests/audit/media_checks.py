@@ -9,6 +9,7 @@ import hashlib
 import itertools
 
 from encoder import FRAME_RATE, list_frame_hashes
+from gap_checks import check_gap_bounds, check_gap_reports
 from media import GAP_TOLERANCE_S, list_gaps, list_played_segments, locate_publications
 from record import EVENT_RESOLUTION_S, FILLER_PACKET, SOURCE_SIZE, compute_media_time
 
@@ -58,18 +59,6 @@ def check_integrity(record):
             yield record.end, f"{viewer.name}: the output has {len(viewer.output)} bytes; expected {output_offset}"
         if viewer.expects_whole_source and viewer.output != record.source:
             yield record.end, f"{viewer.name}: the output is not the whole source"
-
-
-def check_gap_reports(record):
-    """The reports between two played segments add up to the media that is missing between them."""
-    for viewer in record.get_runs("watch"):
-        for gap in list_gaps(record, viewer):
-            missing_s, reported_s = max(gap.duration_s, 0), sum(report["duration_s"] for report in gap.reports)
-            is_valid = abs(reported_s - missing_s) <= GAP_TOLERANCE_S and (
-                missing_s or gap.changes_encoder or not gap.reports)
-            yield gap.time, None if is_valid else (
-                f"{viewer.name} missed {missing_s:.3f} s of media, and {len(gap.reports)} reports state "
-                f"{reported_s:.3f} s")
 
 
 def find_play_time(record, viewer, played):
@@ -127,6 +116,10 @@ def check_continuity(record):
                                           if gap_start <= event["time"] - viewer.live_delay_s + 0.5 <= gap_end)
             yield gap_start, None if is_permitted else (
                 f"{viewer.name} missed {gap_end - gap_start:.3f} s of media; reported: {dict(reasons)}")
+        for gap in list_gaps(record, viewer):
+            if gap.event and not gap.duration_s and not any(
+                    permitted.includes(viewer.name, gap.time) for permitted in record.permitted_gaps):
+                yield gap.time, f"{viewer.name} reported a gap between consecutive bytes"
 
 
 def check_progress(record):
@@ -207,4 +200,4 @@ def check_load_count(record):
 
 
 MEDIA_CHECKS = [check_integrity, check_gap_reports, check_live_edge, check_continuity, check_stalls, check_frames,
-                check_pictures, check_file_input, check_load_count, check_progress]
+                check_pictures, check_file_input, check_load_count, check_progress, check_gap_bounds]

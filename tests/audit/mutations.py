@@ -3,10 +3,11 @@
 import copy
 import dataclasses
 import hashlib
+import itertools
 
 from capture import MEDIA
 from checks import CHECKS
-from media import restore_browser_output
+from media import list_gaps, list_played_segments, restore_browser_output
 from mutation_support import (EVENT_INDEX, MUTATIONS, get_browser, get_publication, get_viewer, register_mutation,
                               remove_plays, replace_play_by_report)
 from record import SOURCE_SIZE
@@ -168,6 +169,48 @@ def report_played_media(record):
     index = next(index for index in range(EVENT_INDEX, len(events))
                  if events[index - 1]["event"] == events[index]["event"] == "played")
     events.insert(index, events[index] | {"event": "skipped", "segment": 1, "duration_s": 0.001})
+
+
+def get_gap_event(record):
+    """Returns that of the longest gap."""
+    return max(list_gaps(record, get_viewer(record)), key=lambda gap: gap.duration_s).event or {}
+
+
+def omit_gap_events(record):
+    for event in get_viewer(record).events:
+        event["gap"] = None
+
+
+def raise_gap_minimum(record):
+    get_gap_event(record).update(min_duration_ms=30_000, max_duration_ms=30_000)
+
+
+def lower_gap_maximum(record):
+    get_gap_event(record).update(min_duration_ms=0, max_duration_ms=1000)
+
+
+def omit_gap_maximum(record):
+    get_gap_event(record)["max_duration_ms"] = None
+
+
+for scenario_name, function in itertools.product(
+        ("publisher_faults", "looping_feed"),
+        (omit_gap_events, raise_gap_minimum, lower_gap_maximum, omit_gap_maximum)):
+    register_mutation("gap_bounds", scenario_name)(function)
+
+
+@register_mutation("gap_bounds", "looping_feed")
+def omit_iteration(record):
+    """The bytes of the output continue, so only the time shows the loss."""
+    viewer = get_viewer(record)
+    first, *others = list_played_segments(record, viewer)
+    removed = {played.event["segment"] for played in others if played.offset <= first.offset + record.loop_size}
+    remove_plays(viewer, lambda event: event["segment"] in removed)
+
+
+@register_mutation("continuity", "standby_takeover")
+def report_needless_gap(record):
+    get_viewer(record).get_events("played")[EVENT_INDEX]["gap"] = {"min_duration_ms": 0, "max_duration_ms": 750}
 
 
 @register_mutation("frames", "independent_encoders")

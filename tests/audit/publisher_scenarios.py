@@ -5,6 +5,7 @@ import functools
 import time
 
 from faults import THREE_SEGMENTS_S
+from gap_checks import MAX_COPY_LAG_S
 from pool import start_stream
 
 FEED_LAG_S = 0.3
@@ -295,7 +296,35 @@ def run_paused_standby(deployment, injector):
         injector.sleep_for(7)
 
 
+def run_looping_feed(deployment, injector):
+    """The only publisher of a loop loses its feed and restarts, for less and for more than one iteration."""
+    deployment.select_loop()
+    start_stream(deployment, seeder_count=4, viewer_count=3, load_viewer_count=0, transport="rtp")
+    injector.sleep_for(2 * WARM_UP_S)
+    faults = [(fault, duration_s) for fault in (injector.lose_feeds, injector.kill_nodes) for duration_s in (1, 8)]
+    for fault, duration_s in injector.generator.sample(faults, len(faults)):
+        with injector.permit_gap():
+            with fault(["publisher0"]):
+                injector.sleep_for(duration_s)
+            time.sleep(MAX_COPY_LAG_S)  # For that long, the feed may be a late copy of what was published.
+        injector.sleep_for(4)
+
+
+def run_late_copy(deployment, injector, is_loop=False):
+    """The standby's copy has an undeclared delay of 4 s. Only on a loop may its takeover lose media."""
+    if is_loop:
+        deployment.select_loop()
+    start_stream(deployment, seeder_count=4, viewer_count=3, load_viewer_count=0, transport="rtp", has_standby=True,
+                 feed_lag_s=4)
+    injector.sleep_for(2 * MAX_COPY_LAG_S + WARM_UP_S)
+    # Viewers that have heard of the open segment skip it at its deadline.
+    with injector.permit_gap(max_duration_s=THREE_SEGMENTS_S + is_loop * MAX_COPY_LAG_S), \
+            injector.kill_nodes(["publisher0"]):
+        injector.sleep_for(MAX_COPY_LAG_S + 4)
+
+
 PUBLISHER_SCENARIOS = {
+    "late_copy_of_loop": functools.partial(run_late_copy, is_loop=True),
     **{f"takeovers_{transport}_{interval_s}s":
        functools.partial(run_takeovers, transport=transport, keyframe_interval_s=interval_s)
        for transport in ("udp", "srt", "pipe") for interval_s in (1, 2)},
@@ -306,4 +335,4 @@ PUBLISHER_SCENARIOS = {
         run_paused_standby, run_end_during_outage, run_missed_takeovers, run_file_without_quorum, run_killed_encoder,
         run_late_standby, run_null_packet_feed, run_end_during_takeover, run_clock_regression, run_packet_loss,
         run_split_without_standby, run_distant_takeovers, run_common_failures, run_duplicated_datagrams,
-        run_duplicated_media, run_duplicated_rtp_packets]}}
+        run_duplicated_media, run_duplicated_rtp_packets, run_looping_feed, run_late_copy]}}

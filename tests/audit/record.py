@@ -89,6 +89,7 @@ class Run:
 @dataclasses.dataclass
 class Record:
     source: bytes = b""  # With two encoders, SOURCE_SIZE bytes of each.
+    loop_size: int = 0  # If not 0, the source repeats after this many bytes.
     omitted_checks: tuple = ()
     secrets: list = dataclasses.field(default_factory=list)
     feed_times: list = dataclasses.field(default_factory=list)  # Send time of each FEED_DATAGRAM_SIZE bytes.
@@ -169,6 +170,7 @@ class Record:
 
         if has_content(hint_offset):
             return hint_offset
+        nearest_offset -= self.loop_size // 3  # A copy can be late, but not early.
         # A segment starts at a packet with payload_unit_start_indicator, or at the first datagram after a start.
         offsets = [offset for offset in range(0, len(source), TS_PACKET_SIZE)
                    if abs(offset % SOURCE_SIZE - nearest_offset) < 2**21

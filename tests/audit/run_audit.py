@@ -39,7 +39,7 @@ VERDICTS = ["PASS", "FAIL", "INCONCLUSIVE"]  # By exit status.
 # A machine that withholds the CPU for longer than a viewer's play guard can fail these checks by itself.
 TIMING_CHECKS = {"deadline", "recovery", "continuity", "load_report", "stalls"}
 # These hold whatever the machine's speed and the links' random loss.
-CORE_CHECKS = ["integrity", "gap_reports", "progress", "processes", "confidentiality"]
+CORE_CHECKS = ["integrity", "gap_reports", "gap_bounds", "progress", "processes", "confidentiality"]
 OVERLOAD_DELAY_S = 0.075
 OVERLOAD_LABEL = "machine overloaded"
 

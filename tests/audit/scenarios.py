@@ -309,4 +309,4 @@ SCENARIOS |= {f"browser_{name}": functools.partial(run_with_browsers, scenario=S
                            "half_pool_failure", "rolling_restart", "missed_takeovers", "overload",
                            "end_during_takeover"]}
 CORE_SCENARIOS = ["publisher_faults", "seeder_faults", "standby_takeover", "split_network", "rolling_restart",
-                  "duplicated_media"]
+                  "duplicated_media", "looping_feed", "late_copy_of_loop"]
