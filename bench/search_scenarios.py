@@ -20,12 +20,14 @@ from search.restoration_generators import (MassFailureGenerator, RepeatedFailure
 from search.simulation import NO_REPORT, SimulationResult, format_scenario, minimize_scenario, simulate_scenario
 from search.site_generator import SiteScenarioGenerator
 from search.split_generator import SplitScenarioGenerator
+from search.streams_generator import StreamsScenarioGenerator
 from search.takeover_generator import TakeoverScenarioGenerator
 
 GENERATORS = {"hostile": ScenarioGenerator, "brief": BriefScenarioGenerator, "takeover": TakeoverScenarioGenerator,
               "mass": MassFailureGenerator, "small": SmallSeederGenerator, "tight": TightRestorationGenerator,
               "repeated": RepeatedFailureGenerator, "split": SplitScenarioGenerator, "links": LinkChangeGenerator,
-              "fades": FadeGenerator, "continuity": ContinuityScenarioGenerator, "sites": SiteScenarioGenerator}
+              "fades": FadeGenerator, "streams": StreamsScenarioGenerator,
+              "continuity": ContinuityScenarioGenerator, "sites": SiteScenarioGenerator}
 
 
 def check_seed(arguments: argparse.Namespace, seed: int) -> SimulationResult:
@@ -49,7 +51,8 @@ def print_totals(totals: collections.Counter[str]) -> None:
     print(f"skipped {totals['skipped_segments']} of {totals['viewer_segments']} viewer-segments "
           f"({totals['skipped_segments'] / segment_count:.3g}) in {totals['scenarios_with_skips']} scenarios; "
           f"{totals['skipped_segments'] - totals['unpublished_skips']} of those segments were published; "
-          f"players stalled for {totals['stall_ms']} ms in all; the bounds of {totals['checked_gaps']} gaps were checked")
+          f"players stalled for {totals['stall_ms']} ms in all; "
+          f"the bounds of {totals['checked_gaps']} gaps were checked")
     print("per viewer-segment: " + ", ".join(f"{totals[key] / segment_count:.2f} {key}"
                                              for key in ("sends", "packets", "requests")))
 
@@ -61,7 +64,7 @@ def main() -> int:
     parser.add_argument("--ranges", choices=GENERATORS, default="hostile",
                         help="the whole scenario format, the specified ranges with a standby and finite CPUs, "
                         "one takeover, one of four kinds of failure of most of the pool, "
-                        "a split network with a second failure, links that change, links that fade, "
+                        "a split network with a second failure, links that change, several streams, links that fade, "
                         "failures of sites, or failures of publishers on looping feeds and late copies")
     parser.add_argument("--vary-feeds", action="store_true",
                         help="also draw loops, still pictures, stalls, encoder restarts and late copies")

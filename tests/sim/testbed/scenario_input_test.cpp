@@ -1,0 +1,57 @@
+// The scenario keys for inputs reach the publishers, and the checker follows each kind of input through a failure.
+#include <fmt/core.h>
+
+#include "sim/support/simulation_fixture.h"
+
+namespace braidcast {
+namespace {
+
+Report simulate_input(std::string_view input, std::string_view publisher_keys, std::string_view encoder_keys,
+                      std::string_view target) {
+  return simulate_scenario(fmt::format(R"(
+    duration_s = 30
+    stream = {{bitrate_kbps = 300, input = "{}"}}
+    publisher = {{site = "east", {}}}
+    encoder = [{{{}}}]
+    seeders = [{{name = "edge", site = "east", count = 4, upload_cap_mbps = 50}}]
+    viewers = [{{name = "home", count = 1, rtt_ms = 30}}]
+    faults = [{{action = "kill", target = "{}", at_s = 12.5, duration_s = 2}}]
+  )",
+                                       input, publisher_keys, encoder_keys, target))
+      .report;
+}
+
+constexpr std::string_view kLoop = R"(action = "loop", at_s = 0, duration_s = 30, period_s = 3)";
+constexpr const char* kGapCountKey = "continuity/checked_gap_count";
+
+TEST(ScenarioInputTest, RestartOnALoopHasATrueGap) {
+  const Report report = simulate_input("live", "standby = false", kLoop, "publisher");
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.diagnostics.at(kGapCountKey), 1);
+  EXPECT_GE(report.total.skipped_segments, 3);
+}
+
+TEST(ScenarioInputTest, DelayOfOneIterationRepeatsItUnlessItIsDeclared) {
+  const std::string keys = "standby = true, standby_offset_ms = 3000";
+  const Report undeclared = simulate_input("live", keys, kLoop, "publisher");
+  EXPECT_GT(undeclared.diagnostics.at("continuity/ambiguous_defect_count"), 0);
+  EXPECT_TRUE(check_report(simulate_input("live", keys + ", declares_feed_delay = true", kLoop, "publisher")));
+}
+
+TEST(ScenarioInputTest, StallIsAGapWithoutALoss) {
+  const Report report =
+      simulate_input("live", "standby = true", R"(action = "stall", at_s = 4.3, duration_s = 3)", "standby");
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.diagnostics.at(kGapCountKey), 1);
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
+TEST(ScenarioInputTest, LoopedFileIsExactThroughARestartOfAllServers) {
+  const Report report = simulate_input("file", "keeps_state = true", kLoop, "east");
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.diagnostics.at(kGapCountKey), 0);
+  EXPECT_EQ(report.total.viewer_segments - report.total.skipped_segments, 30);
+}
+
+}  // namespace
+}  // namespace braidcast
