@@ -1,0 +1,68 @@
+"""What users stored with each earlier release still works."""
+import json
+import shutil
+
+import pytest
+
+from processes import BRAIDCAST, REPOSITORY, allocate_address, run_braidcast
+
+RELEASES = sorted((REPOSITORY / "tests" / "fixtures" / "releases").glob("0.*"))
+
+
+def get_version(release):
+    return release.name
+
+
+def use_keys(deployment, release):
+    for name in ("publisher.key", "seeder.key", "viewer.token"):
+        shutil.copyfile(release / name, deployment.token_path.with_name(name))
+
+
+@pytest.mark.parametrize("release", RELEASES, ids=get_version)
+def test_keys_tokens_links_and_configuration_files_continue_a_recording(deployment, release):
+    use_keys(deployment, release)
+    addresses = [allocate_address() for _ in range(3)]
+    for index, address in enumerate(addresses):
+        # The keys of the example in the manual of every release.
+        config_path = deployment.directory / f"seed{index}.toml"
+        config_path.write_text(f'key = "{deployment.seeder_key_path}"\npublisher = ["{deployment.publisher_address}"]\n'
+                               f'listen = "{address}"\nupload-cap-mbps = 900\nmetrics = "{allocate_address()}"\n')
+        deployment.start_process("seed", [BRAIDCAST, "seed", "--config", config_path])
+    token_paths = [release / name for name in ("viewer.token", "fan.token", "fan.link")]
+    for issuer_key_path in release.glob("issuer.key"):
+        token_paths.append(deployment.directory / "new.token")
+        run_braidcast("token", "--key", issuer_key_path, "--output", token_paths[-1], check=True)
+    recording = (release / "recording.ts").read_bytes()
+    viewers = {}
+    for token_path in token_paths:
+        output_path = deployment.directory / f"{token_path.name}.ts"
+        output_path.write_bytes(recording)
+        viewers[output_path] = deployment.start_viewer(
+            "--token-file", token_path, "--seeders", ",".join(addresses), "--output", output_path)
+    for viewer in viewers.values():
+        viewer.wait_for_log("waiting for the stream")
+
+    assert deployment.start_publisher(release / "recording.ts").wait(timeout=60) == 0
+    for output_path, viewer in viewers.items():
+        assert viewer.wait(timeout=60) == 0
+        assert output_path.read_bytes() == 2 * recording
+
+
+@pytest.mark.parametrize("release", [path for path in RELEASES if (path / "braidcast.json").exists()], ids=get_version)
+def test_page_plays_with_its_configuration_and_token(deployment, site, long_sample_path, release):
+    use_keys(deployment, release)
+    seeders = deployment.start_seeders(3)
+    deployment.start_publisher(long_sample_path)
+    config = json.loads((release / "braidcast.json").read_text()) | {"seeders": [seeders[0].address]}
+    (site.directory / "braidcast.json").write_text(json.dumps(config))
+    site.start_browser("chromium", (release / "fan.token").read_text().strip()).wait_for_events("played", timeout_s=60)
+
+
+@pytest.mark.parametrize("release", RELEASES, ids=get_version)
+@pytest.mark.parametrize("name", ["every_fault", "match", "shared_bottleneck"])
+def test_scenario_runs(tmp_path, release, name):
+    report_path = tmp_path / "report.json"
+    result = run_braidcast("sim", release / "scenarios" / f"{name}.toml", "--scale", 0.1, "--duration-s", 10,
+                           "--report", report_path)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert json.loads(report_path.read_text())["viewer_segments"] > 0
