@@ -21,10 +21,13 @@ bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, 
   const bool is_first_record = higher_epoch_time_ == kNever;
   higher_epoch_time_ = std::min(higher_epoch_time_, now);
   // A higher epoch that has only media which is published already may have lost its feed or its seeders.
-  const bool is_outdated = newest_commit != nullptr && descriptor.timeline == newest_commit->descriptor.timeline &&
-                           descriptor.position <= newest_commit->descriptor.position &&
-                           descriptor.previous_epoch_last_segment < newest_commit->descriptor.segment;
-  const bool is_admitted = state_.subscription.newest_epoch == 0 || newest_commit == nullptr ||
+  // Once a split is evident, a late commit is no reason to move there, because the viewer could not return.
+  const auto& commits = state_.subscription.recent_commits;
+  const Commit* commit = remaining_senders_.any() && !commits.empty() ? &commits.back() : newest_commit;
+  const bool is_outdated = commit != nullptr && descriptor.timeline == commit->descriptor.timeline &&
+                           descriptor.position <= commit->descriptor.position &&
+                           descriptor.previous_epoch_last_segment < commit->descriptor.segment;
+  const bool is_admitted = state_.subscription.newest_epoch == 0 || (newest_commit == nullptr && !is_outdated) ||
                            !should_keep_epoch(now, descriptor, is_outdated);
   for (auto& path : paths) {
     if (state_.subscription.newest_epoch == 0 || !path->is_open()) continue;
