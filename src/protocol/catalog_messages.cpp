@@ -41,6 +41,7 @@ std::optional<Message> finish_decoding(WireReader& reader, Message message) {
 }  // namespace
 
 void sign_record(Announcement& announcement, const Signer& stream_signer) {
+  if (announcement.extensions.size == 0) announcement.extensions = Announcement::Extensions::make_default();
   MessageBuffer buffer;
   announcement.signature = stream_signer.sign_message(encode_statement(announcement, buffer));
 }

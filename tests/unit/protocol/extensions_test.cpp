@@ -1,6 +1,7 @@
 // What lets a later release join a pool of this one: the header, the extensions and the size budgets.
 #include <gmock/gmock.h>
 
+#include "protocol/catalog_messages.h"
 #include "protocol/packet_format.h"
 #include "protocol/token_messages.h"
 #include "support/later_release.h"
@@ -44,9 +45,9 @@ class MessageFramingTest : public testing::Test {
   }
 };
 
-using Messages = testing::Types<Hello, Welcome, Refusal, Request, Status, Challenge, Reset, CorruptionReport, Heartbeat,
-                                HeartbeatReply, HeartbeatRefusal, Notice, Relay, Inventory, UplinkProbe,
-                                RevocationMessage, ViewerReport, EpochReport>;
+using Messages = testing::Types<CatalogMessage, LeaseReply, Hello, Welcome, Refusal, Request, Status, Challenge, Reset,
+                                CorruptionReport, Heartbeat, HeartbeatReply, HeartbeatRefusal, Notice, Relay, Inventory,
+                                UplinkProbe, RevocationMessage, ViewerReport, EpochReport>;
 TYPED_TEST_SUITE(MessageFramingTest, Messages);
 
 TYPED_TEST(MessageFramingTest, NamesItsStreamAfterTheType) {
