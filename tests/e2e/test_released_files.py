@@ -40,7 +40,7 @@ def test_keys_tokens_links_and_configuration_files_continue_a_recording(deployme
         viewers[output_path] = deployment.start_viewer(
             "--token-file", token_path, "--seeders", ",".join(addresses), "--output", output_path)
     for viewer in viewers.values():
-        viewer.wait_for_log("waiting for the stream")
+        viewer.wait_for_log("no stream has started")
 
     assert deployment.start_publisher(release / "recording.ts").wait(timeout=60) == 0
     for output_path, viewer in viewers.items():

@@ -90,7 +90,7 @@ std::vector<Deficit> RestorationBound::find_deficits() const {
       if (step == first_step) continue;
       Deficit& deficit = deficits.try_emplace(first_step, Deficit{get_time(first_step)}).first->second;
       deficit.duration = std::max(deficit.duration, get_time(step - first_step));
-      deficit.overdue_count += step - first_step >= kRestoreStepCount;
+      deficit.overdue_count += step - first_step > kRestoreStepCount;
     }
   }
   std::vector<Deficit> result;
