@@ -64,5 +64,7 @@ def test_scenario_runs(tmp_path, release, name):
     report_path = tmp_path / "report.json"
     result = run_braidcast("sim", release / "scenarios" / f"{name}.toml", "--scale", 0.1, "--duration-s", 10,
                            "--report", report_path)
-    assert result.returncode == 0, result.stdout + result.stderr
-    assert json.loads(report_path.read_text())["viewer_segments"] > 0
+    assert result.returncode in (0, 1), result.stderr  # Its `max_` limits are for its full size.
+    report = json.loads(report_path.read_text())
+    assert report["viewer_segments"] > report["skipped_segments"]
+    assert not any(report["violations"].values())
