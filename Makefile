@@ -38,6 +38,7 @@ package: build browser
 	cpack --config build/CPackConfig.cmake -B build
 
 test: compile-release browser
+	npm ci --prefer-offline --ignore-scripts --no-audit --no-fund --loglevel=error
 	$(CTEST) --test-dir build
 	/usr/bin/python3 -m pytest tests/e2e -m 'not exclusive' --numprocesses $(E2E_JOBS) --durations 10
 	/usr/bin/python3 -m pytest tests/e2e -m exclusive

@@ -14,6 +14,6 @@ check_files /usr/bin/python3 -m flake8 < <(list_files '*.py')
 check_files /usr/bin/python3 -m mypy --strict < <(list_files '*.py' ':!tests/')
 npm ci --prefer-offline --ignore-scripts --no-audit --no-fund --loglevel=error || status=1
 check_files node_modules/.bin/eslint < <(list_files '*.js' '*.mjs' '*.html')
-node_modules/.bin/tsc || status=1
+for project in . issuers/node; do node_modules/.bin/tsc --project "$project" || status=1; done
 check_files scripts/run_clang_tidy.py < <(list_files '*.cpp')
 exit "$status"
