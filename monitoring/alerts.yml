@@ -65,12 +65,23 @@ groups:
           (instance:braidcast_hellos_absent:timestamp_seconds or time() + 0 * braidcast_seeder_viewer_hellos_total)
           and 30 * instance:braidcast_seeder_viewer_hellos:rate30s
               < 0.01 * (instance:braidcast_expected_connections:count >= 5)
-      # That absence, once it has lasted for a probe cycle. A viewer probes its up to 60 candidates, except for about
-      # 4 senders, round-robin at a mean interval below 3 s. Viewers that joined together do so in phase.
+      - record: stream:braidcast_cyclic_probes:rate10m
+        expr: sum by (stream) (rate(braidcast_seeder_cyclic_probes_total[10m]))
+      # The viewers' candidates, which include stopped seeders. Until viewers report more, it assumes the running ones.
+      - record: stream:braidcast_probe_candidates:count
+        expr: >-
+          sum by (stream) (rate(braidcast_seeder_cyclic_probe_candidates_total[10m]))
+          / stream:braidcast_cyclic_probes:rate10m
+          > clamp_max(count by (stream) (braidcast_seeder_viewer_connections), 60)
+          or clamp_max(count by (stream) (braidcast_seeder_viewer_connections), 60)
+      # That absence, once it has lasted for a probe cycle. A viewer probes its candidates, except for about 4 senders,
+      # round-robin at a mean interval below 3 s. Viewers that joined together do so in phase. Browsers probe only their
+      # spare sessions, so the absence shows nothing if under about 4% of the viewers are others.
       - record: instance:braidcast_hellos_overdue:seconds
         expr: >-
           time() - instance:braidcast_hellos_absent:timestamp_seconds
-          >= on (stream) group_left () 3 * (clamp_max(count by (stream) (braidcast_seeder_viewer_connections), 60) - 4)
+          >= on (stream) group_left () 3 * (stream:braidcast_probe_candidates:count - 4)
+          unless on (stream) 30 * stream:braidcast_cyclic_probes:rate10m < 0.1 * stream:braidcast_viewer_connections:sum
       # Viewers retry a seeder that they have left, which must not end its alert. While one fires, this is the lowest
       # count of the last 15 s, or of the last two samples. Otherwise it is the current count.
       - record: instance:braidcast_persistent_connections:count
@@ -78,7 +89,7 @@ groups:
           (min_over_time(braidcast_seeder_viewer_connections[15s])
            and count_over_time(braidcast_seeder_viewer_connections[15s]) > 1
            or braidcast_seeder_viewer_connections - clamp_min(idelta(braidcast_seeder_viewer_connections[5m]), 0))
-          and on (instance) ALERTS{alertname=~"BraidcastSeeder(LinkLossy|Unreachable)", alertstate="firing"}
+          and on (instance) ALERTS{alertname=~"BraidcastSeeder(LinkLossy|Avoided|Unreachable)", alertstate="firing"}
           or braidcast_seeder_viewer_connections
 
       - alert: BraidcastInputLost
@@ -178,27 +189,45 @@ groups:
       # If they do not see it, the last report holds until viewers return. They retry within about 10 minutes.
       # At a high loss, they all leave before their reports have lasted 15 s.
       # Loss explains neither an absence of Hellos nor a much later departure: those are BraidcastSeederUnreachable's.
-      - alert: BraidcastSeederLinkLossy
+      # The value is the time since which this holds.
+      - record: instance:braidcast_seeder_lossy:timestamp_seconds
         expr: >-
-          (avg_over_time(braidcast_seeder_reported_excess_loss_ratio[20s])
-           or braidcast_seeder_reported_excess_loss_ratio) > 0.02
-          or max_over_time(braidcast_seeder_reported_excess_loss_ratio[3h]) > 0.02
-          and braidcast_seeder_probe_loss == 1
-          and instance:braidcast_persistent_connections:count < 0.1 * instance:braidcast_expected_connections:count
-          or max_over_time(braidcast_seeder_reported_excess_loss_ratio[15m]) > 0.02
-          and instance:braidcast_persistent_connections:count
-              <= 0.1 * (instance:braidcast_expected_connections:count > 0)
-          and on (instance) ALERTS{alertname="BraidcastSeederLinkLossy", alertstate="firing"}
-          unless instance:braidcast_hellos_overdue:seconds
-          or (max_over_time(braidcast_seeder_reported_excess_loss_ratio[1m]) > 0.02
-              or braidcast_seeder_reported_excess_loss_ratio
-                 - idelta(braidcast_seeder_reported_excess_loss_ratio[5m]) > 0.02)
-          and braidcast_seeder_viewer_connections == 0
-          and max_over_time(braidcast_seeder_viewer_connections[5m])
-              > 0.25 * (instance:braidcast_expected_connections:count >= 5)
-          and resets(braidcast_seeder_viewer_hellos_total[5m]) == 0
-          unless instance:braidcast_hellos_overdue:seconds
-        for: 15s
+          (instance:braidcast_seeder_lossy:timestamp_seconds or time() + 0 * braidcast_seeder_reported_excess_loss_ratio)
+          and ((avg_over_time(braidcast_seeder_reported_excess_loss_ratio[20s])
+                or braidcast_seeder_reported_excess_loss_ratio) > 0.02
+               or max_over_time(braidcast_seeder_reported_excess_loss_ratio[3h]) > 0.02
+               and braidcast_seeder_probe_loss == 1
+               and instance:braidcast_persistent_connections:count < 0.1 * instance:braidcast_expected_connections:count
+               or max_over_time(braidcast_seeder_reported_excess_loss_ratio[15m]) > 0.02
+               and instance:braidcast_persistent_connections:count
+                   <= 0.1 * (instance:braidcast_expected_connections:count > 0)
+               and on (instance) instance:braidcast_seeder_lossy:seconds
+               unless instance:braidcast_hellos_overdue:seconds
+               or (max_over_time(braidcast_seeder_reported_excess_loss_ratio[1m]) > 0.02
+                   or braidcast_seeder_reported_excess_loss_ratio
+                      - idelta(braidcast_seeder_reported_excess_loss_ratio[5m]) > 0.02)
+               and braidcast_seeder_viewer_connections == 0
+               and max_over_time(braidcast_seeder_viewer_connections[5m])
+                   > 0.25 * (instance:braidcast_expected_connections:count >= 5)
+               and resets(braidcast_seeder_viewer_hellos_total[5m]) == 0
+               unless instance:braidcast_hellos_overdue:seconds)
+      - record: instance:braidcast_seeder_lossy:seconds
+        expr: time() - instance:braidcast_seeder_lossy:timestamp_seconds > 14
+      # Neither a recent report nor a probe shows the loss, so it may have ended.
+      - record: instance:braidcast_seeder_avoided:seconds
+        expr: >-
+          instance:braidcast_seeder_lossy:seconds
+          and (braidcast_seeder_loss_report_age_seconds > 30
+               or (max_over_time(braidcast_seeder_reported_excess_loss_ratio[30s])
+                   or braidcast_seeder_reported_excess_loss_ratio) <= 0.02)
+          unless braidcast_seeder_probe_loss == 1
+      - alert: BraidcastSeederAvoided
+        expr: instance:braidcast_seeder_avoided:seconds
+        labels: {severity: warning}
+        annotations:
+          summary: "Viewers have left seeder {{ $labels.instance }} after loss, and nothing shows whether that continues"
+      - alert: BraidcastSeederLinkLossy
+        expr: instance:braidcast_seeder_lossy:seconds unless instance:braidcast_seeder_avoided:seconds
         labels: {severity: warning}
         annotations:
           summary: "Viewers lose over 2% more from seeder {{ $labels.instance }} than from others"
@@ -223,7 +252,7 @@ groups:
       - alert: BraidcastSeederUnreachable
         expr: >-
           time() - instance:braidcast_seeder_unreachable:timestamp_seconds > 19
-          unless on (instance) ALERTS{alertname="BraidcastSeederLinkLossy", alertstate="firing"}
+          unless instance:braidcast_seeder_lossy:seconds
         labels: {severity: warning}
         annotations:
           summary: "Seeder {{ $labels.instance }} is healthy, but viewers do not reach it or have all left it"

@@ -297,7 +297,7 @@ tests:
       - <<: *no_alerts
         eval_time: 4m
         exp_samples:
-          - {labels: '{alertname="BraidcastSeederLinkLossy", instance="s"}', value: 1}
+          - {labels: '{alertname="BraidcastSeederAvoided", instance="s"}', value: 1}
 
   - name: viewers return after a loss, and then the Hellos stop
     interval: 5s

@@ -2,6 +2,8 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <filesystem>
+#include <map>
 #include <optional>
 
 #include "cli/command.h"
@@ -24,6 +26,19 @@ constexpr Command kCommands[] = {
 #undef BRAIDCAST_COMMAND
 };
 
+struct Invocation {
+  std::string name;
+  int argument_count = 0;
+  const char* const* arguments = nullptr;
+  std::map<std::string, std::vector<std::string>> values;  // By option name, including those from --config.
+};
+
+// It is never destroyed, because the thread of a reload can outlive main.
+Invocation& get_invocation() {
+  static auto* const invocation = new Invocation;
+  return *invocation;
+}
+
 // Returns the exit status if --help or --version ends the program.
 std::optional<int> parse_arguments(CLI::App& parser, int argument_count, const char* const* arguments) {
   parser.get_formatter()->column_width(34);
@@ -44,7 +59,11 @@ int run_command(const Command& command, int argument_count, const char* const* a
   const CommandRunner run = command.configure(parser);
   add_config_option(parser);
   const std::optional<int> status = parse_arguments(parser, argument_count, arguments);
-  return status ? *status : run();
+  if (status) return *status;
+  get_invocation() = {parser.get_name(), argument_count, arguments};
+  for (const CLI::Option* option : parser.get_options())
+    get_invocation().values[option->get_name()] = option->results();
+  return run();
 }
 
 int run_without_command(int argument_count, const char* const* arguments) {
@@ -63,6 +82,23 @@ int run_without_command(int argument_count, const char* const* arguments) {
 }
 
 }  // namespace
+
+void parse_command_again(const std::function<void(CLI::App&)>& add_options,
+                         const std::set<std::string>& reloadable_names) {
+  const Invocation& invocation = get_invocation();
+  // A pipe would now be empty.
+  for (const std::string& path : invocation.values.at("--config")) {
+    if (!std::filesystem::is_regular_file(path)) throw UserError("--config {} is not a regular file", path);
+  }
+  CLI::App parser("", invocation.name);
+  add_options(parser);
+  add_config_option(parser);
+  parse_arguments(parser, invocation.argument_count, invocation.arguments);
+  for (const CLI::Option* option : parser.get_options()) {
+    if (option->results() != invocation.values.at(option->get_name()) && !reloadable_names.contains(option->get_name()))
+      log_warning("{} has changed, which takes a restart", option->get_name());
+  }
+}
 
 int run_command_line(int argument_count, const char* const* arguments) {
   std::signal(SIGPIPE, SIG_IGN);  // Writers report EPIPE instead.

@@ -5,12 +5,12 @@
 #include <atomic>
 #include <csignal>
 #include <cstring>
-#include <fstream>
 #include <map>
 
 #include "common/error.h"
 #include "common/file_descriptor.h"
 #include "media/cdn_origin.h"
+#include "runtime/config/small_file.h"
 #include "runtime/logging/log.h"
 #include "runtime/logging/output_check.h"
 #include "runtime/storage/directory_sync.h"
@@ -18,19 +18,10 @@
 namespace braidcast {
 namespace {
 
-// A link with a thousand seeders fits. The limit stops a video or a device from being read as a key.
-constexpr std::size_t kMaxSecretFileSize = 64 << 10;
+constexpr std::size_t kMaxSecretFileSize = 64 << 10;  // A link with a thousand seeders fits.
 
 std::string read_secret_file(std::string_view option_name, const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string text(kMaxSecretFileSize, '\0');
-  text.resize(file.read(text.data(), kMaxSecretFileSize).gcount());
-  if (!file.is_open() || file.bad())
-    throw UserError("{} {}: cannot read the file: {}", option_name, path, format_errno());
-  if (!file.eof()) {
-    throw UserError("{} {}: the file has {} bytes or more; expected one line", option_name, path, kMaxSecretFileSize);
-  }
-  return text;
+  return read_small_file(path, kMaxSecretFileSize, fmt::format("{} {}", option_name, path));
 }
 
 template <typename Value>

@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "cli/command_line.h"
 #include "cli/key_files.h"
 #include "cli/role_options.h"
 #include "cli/state_directory.h"
@@ -24,43 +25,7 @@ struct SeedOptions {
   std::string zero_copy_mode = "auto";
 };
 
-int run_seed_command(const SeedOptions& options) {
-  if (options.publishers.empty() && options.peers.empty()) throw UserError("--publisher or --peers is required");
-  SeederConfig config{.key = read_seeder_key(options.server.key_path),
-                      .publishers = resolve_endpoints("--publisher", options.publishers),
-                      .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps),
-                      .site = compute_site_id(options.site),
-                      .pool_tag = compute_pool_tag(options.publishers.empty() ? options.peers : options.publishers),
-                      .peers = resolve_endpoints("--peers", options.peers)};
-  RevocationDatabase revocations(select_state_directory(options.state_directory, options.server.key_path),
-                                 config.key.publisher_public_key);
-  config.revocation_storage = &revocations;
-  CommitFile final_commit_file(select_state_directory(options.state_directory, options.server.key_path),
-                               config.key.publisher_public_key, "final-commits");
-  config.final_commit_storage = {final_commit_file.load_commits(/*includes_other_streams=*/true),
-                                 std::bind_front(&CommitFile::save_commits, &final_commit_file)};
-  SeederAddressNames names{.publishers = options.publishers, .peers = options.peers};
-  if (!options.advertised_address.empty()) {
-    names.advertised = {options.advertised_address};
-    config.advertised_endpoint = resolve_endpoints("--advertise", names.advertised).front();
-  }
-  RoleConfig role = make_server_role_config(options.server);
-  if (options.zero_copy_mode != "off") {
-    role.host.socket.zero_copy_mode = options.zero_copy_mode == "on" ? ZeroCopyMode::kOn : ZeroCopyMode::kAuto;
-  }
-  const Endpoint& local_endpoint = role.host.socket.local_endpoint;
-  check_ip_versions("--publisher", config.publishers, local_endpoint);
-  check_ip_versions("--peers", config.peers, local_endpoint);
-  int thread_count = options.thread_count;
-  if (thread_count == 0)
-    thread_count = role.host.make_decorator ? 1 : choose_serving_thread_count(config.upload_cap, count_usable_cores());
-  return run_seeder(role, config, std::min(thread_count, kMaxServingThreadCount), names) ? kExitSuccess : kExitFailure;
-}
-
-}  // namespace
-
-CommandRunner configure_seed_command(CLI::App& parser) {
-  const auto options = std::make_shared<SeedOptions>();
+void add_seed_options(CLI::App& parser, const std::shared_ptr<SeedOptions>& options) {
   add_server_options(parser, options->server, "The seeder key");
   add_state_directory_option(parser, options->state_directory);
   add_address_list_option(parser, "--publisher", options->publishers,
@@ -94,10 +59,66 @@ CommandRunner configure_seed_command(CLI::App& parser) {
                   "Send through a PACKET_TX_RING on this device; needs CAP_NET_RAW, and bypasses the firewall")
       ->excludes(zero_copy)
       ->type_name("DEVICE");
+}
+
+// Without the key and the storage.
+SeederSettings make_settings(const SeedOptions& options, const Endpoint& local_endpoint) {
+  if (options.publishers.empty() && options.peers.empty()) throw UserError("--publisher or --peers is required");
+  SeederConfig config{.publishers = resolve_endpoints("--publisher", options.publishers),
+                      .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps),
+                      .site = compute_site_id(options.site),
+                      .pool_tag = compute_pool_tag(options.publishers.empty() ? options.peers : options.publishers),
+                      .peers = resolve_endpoints("--peers", options.peers)};
+  SeederAddressNames names{.publishers = options.publishers, .peers = options.peers};
+  if (!options.advertised_address.empty()) {
+    names.advertised = {options.advertised_address};
+    config.advertised_endpoint = resolve_endpoints("--advertise", names.advertised).front();
+  }
+  check_ip_versions("--publisher", config.publishers, local_endpoint);
+  check_ip_versions("--peers", config.peers, local_endpoint);
+  return {config, names};
+}
+
+SeederSettings reload_settings(const Endpoint& local_endpoint) {
+  const auto options = std::make_shared<SeedOptions>();
+  parse_command_again([&](CLI::App& parser) { add_seed_options(parser, options); },
+                      {"--upload-cap-mbps", "--publisher", "--peers"});
+  return make_settings(*options, local_endpoint);
+}
+
+int run_seed_command(const SeedOptions& options, bool has_config_file) {
+  RoleConfig role = make_server_role_config(options.server);
+  const Endpoint local_endpoint = role.host.socket.local_endpoint;
+  auto [config, names] = make_settings(options, local_endpoint);
+  config.key = read_seeder_key(options.server.key_path);
+  RevocationDatabase revocations(select_state_directory(options.state_directory, options.server.key_path),
+                                 config.key.publisher_public_key);
+  config.revocation_storage = &revocations;
+  CommitFile final_commit_file(select_state_directory(options.state_directory, options.server.key_path),
+                               config.key.publisher_public_key, "final-commits");
+  config.final_commit_storage = {final_commit_file.load_commits(/*includes_other_streams=*/true),
+                                 std::bind_front(&CommitFile::save_commits, &final_commit_file)};
+  if (options.zero_copy_mode != "off") {
+    role.host.socket.zero_copy_mode = options.zero_copy_mode == "on" ? ZeroCopyMode::kOn : ZeroCopyMode::kAuto;
+  }
+  int thread_count = options.thread_count;
+  if (thread_count == 0)
+    thread_count = role.host.make_decorator ? 1 : choose_serving_thread_count(config.upload_cap, count_usable_cores());
+  std::function<SeederSettings()> reload;
+  if (has_config_file) reload = std::bind_front(reload_settings, local_endpoint);
+  return run_seeder(role, config, std::min(thread_count, kMaxServingThreadCount), names, reload) ? kExitSuccess
+                                                                                                 : kExitFailure;
+}
+
+}  // namespace
+
+CommandRunner configure_seed_command(CLI::App& parser) {
+  const auto options = std::make_shared<SeedOptions>();
+  add_seed_options(parser, options);
   parser.footer(
       "Runs until SIGTERM or SIGINT, which move its viewers to other seeders first.\n\nExample:\n"
       "  braidcast seed --key keys/seeder.key --publisher origin:7000 --listen [::]:7100 --upload-cap-mbps 900");
-  return [options] { return run_seed_command(*options); };
+  return [options, &parser] { return run_seed_command(*options, parser.count("--config") > 0); };
 }
 
 }  // namespace braidcast

@@ -32,6 +32,7 @@ int run_watch_command(const WatchOptions& options) {
     const HostAndPort address = parse_http_address("--cdn-origin", options.cdn_origin_address);
     config.cdn_origin = {address.host, address.port, read_cdn_secrets(options.cdn_secret_path)};
     config.cdn_origin->token = config.viewer.token;
+    config.cdn_secret_path = options.cdn_secret_path;
   }
   if (!config.http && !config.cdn_origin && config.output_path.empty()) {
     if (isatty(STDOUT_FILENO) == 1) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "cli/key_files.h"
 #include "common/error.h"
 #include "media/outputs/player_queue.h"
 #include "runtime/logging/log.h"
@@ -55,6 +56,12 @@ WatchSession::WatchSession(const WatchConfig& config)
   if (config.cdn_origin) {
     cdn_origin_.emplace(*config.cdn_origin);
     cdn_origin_->set_seeders(config.viewer.bootstrap_seeders);
+    prepare_reload_ = [this, path = config.cdn_secret_path] {
+      return [this, secrets = read_cdn_secrets(path)] {
+        cdn_origin_->set_secrets(secrets);
+        log_info("reloaded {} secrets of --cdn-secret-file", secrets.size());
+      };
+    };
     log_info("serving a CDN at {}", cdn_origin_->get_playlist_url());
   }
   check_distinct_outputs("--output", config.output_path, "--events", config.role.events_path);
@@ -97,7 +104,7 @@ ViewerStatistics WatchSession::get_statistics() {
 
 bool WatchSession::run_until_finished() {
   const bool is_successful =
-      process_.run_until_finished([this] { begin_shutdown(); }, [this] { return take_snapshot(); });
+      process_.run_until_finished([this] { begin_shutdown(); }, [this] { return take_snapshot(); }, prepare_reload_);
   log_info("played {} segments and skipped {}", reporter_.get_played_count(), reporter_.get_skipped_count());
   return is_successful;
 }

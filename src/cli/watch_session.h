@@ -18,6 +18,7 @@ struct WatchConfig {
   std::string output_path;  // "-" for standard output, or empty for none.
   std::optional<HttpOutputConfig> http;
   std::optional<CdnOriginConfig> cdn_origin;
+  std::string cdn_secret_path;  // Read again after SIGHUP.
 };
 
 // Joins a viewer and its player outputs.
@@ -55,6 +56,7 @@ class WatchSession {
   [[nodiscard]] MonitorSnapshot take_snapshot();
 
   ViewerConfig viewer_config_;
+  ReloadFunction prepare_reload_;
   bool is_shutting_down_ = false;
   bool has_released_media_ = false;
   bool was_refused_ = false;

@@ -80,8 +80,9 @@ void Fetcher::poll_sender(TimePoint now, const Endpoint& endpoint) {
   schedule_timeout(now);
 }
 
-void Fetcher::send_probe(TimePoint now, const Endpoint& endpoint, int member_count) const {
-  handshaker_.send_hello(now, endpoint, member_count, is_playing());
+void Fetcher::send_probe(TimePoint now, const Endpoint& endpoint, int member_count,
+                         std::uint16_t probe_cycle_size) const {
+  handshaker_.send_hello(now, endpoint, member_count, is_playing(), probe_cycle_size);
 }
 
 const Download* Fetcher::find_segment(SegmentNumber segment) const {

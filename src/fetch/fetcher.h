@@ -57,7 +57,7 @@ class Fetcher {
   // Contacts a present sender now, instead of at its next keep-alive or retry.
   void poll_sender(TimePoint now, const Endpoint& endpoint);
   // The reply goes to FetchObserver::handle_welcome.
-  void send_probe(TimePoint now, const Endpoint& endpoint, int member_count) const;
+  void send_probe(TimePoint now, const Endpoint& endpoint, int member_count, std::uint16_t probe_cycle_size = 0) const;
   void send_epoch_report(const Endpoint& endpoint, const EpochReport& epoch_report) const {
     handshaker_.send_epoch_report(endpoint, epoch_report);
   }

@@ -41,13 +41,15 @@ bool Handshaker::is_own_refusal(TimePoint now, const Endpoint& source, const Ref
   return find_hello_time(now, source, refusal.nonce).has_value();
 }
 
-void Handshaker::send_hello(TimePoint now, const Endpoint& endpoint, int member_count, bool is_playing) const {
+void Handshaker::send_hello(TimePoint now, const Endpoint& endpoint, int member_count, bool is_playing,
+                            std::uint16_t probe_cycle_size) const {
   const Hello hello{.nonce = compute_nonce(endpoint, now.time_since_epoch().count() >> kTickLog2),
                     .claims = claims_,
                     .member_count = static_cast<std::uint8_t>(member_count),
                     .is_playing = is_playing,
                     .is_waiting = has_waited_ && !is_playing,
-                    .refusal_token = compute_refusal_token(endpoint)};
+                    .refusal_token = compute_refusal_token(endpoint),
+                    .probe_cycle_size = probe_cycle_size};
   MessageBuffer buffer;
   output_.send_message(endpoint, encode_message(hello, handshake_key_, buffer));
 }

@@ -30,7 +30,8 @@ class Handshaker {
  public:
   Handshaker(const Credential& credential, const Secret& entropy, NodeOutput& output);
 
-  void send_hello(TimePoint now, const Endpoint& endpoint, int member_count, bool is_playing) const;
+  void send_hello(TimePoint now, const Endpoint& endpoint, int member_count, bool is_playing,
+                  std::uint16_t probe_cycle_size = 0) const;
   // Sets the claims of `epoch_report`.
   void send_epoch_report(const Endpoint& endpoint, EpochReport epoch_report) const;
   [[nodiscard]] std::optional<ConnectionOffer> accept_welcome(TimePoint now, const Datagram& datagram,

@@ -65,10 +65,20 @@ class CdnOrigin::Server {
     return std::invoke(method, content_, read_clock_(), arguments...);
   }
 
+  void set_secrets(const std::vector<std::string>& secrets) {
+    const std::lock_guard lock(mutex_);
+    secret_digests_ = hash_secrets(secrets);
+  }
+
  private:
-  HttpResponse handle_request(const HttpRequest& request) {
+  bool is_secret(const std::string& text) {
+    const std::lock_guard lock(mutex_);
     // The time to compare digests reveals nothing about a secret.
-    if (std::ranges::count(secret_digests_, hash_secret(request.get_header(kSecretHeader))) == 0) {
+    return std::ranges::count(secret_digests_, hash_secret(text)) > 0;
+  }
+
+  HttpResponse handle_request(const HttpRequest& request) {
+    if (!is_secret(request.get_header(kSecretHeader))) {
       return make_http_error(403, fmt::format("expected a line of --cdn-secret-file in {}", kSecretHeader));
     }
     if (request.path == "/access") return access_.handle_request(request);
@@ -103,6 +113,8 @@ CdnOrigin::CdnOrigin(const CdnOriginConfig& config) : server_(std::make_unique<S
 CdnOrigin::~CdnOrigin() = default;
 
 std::string CdnOrigin::get_playlist_url() const { return server_->get_url() + "stream.m3u8"; }
+
+void CdnOrigin::set_secrets(const std::vector<std::string>& secrets) { server_->set_secrets(secrets); }
 
 void CdnOrigin::set_seeders(std::vector<Endpoint> seeders) {
   server_->get_access_endpoint().set_seeders(std::move(seeders));

@@ -32,6 +32,7 @@ class CdnOrigin {
   ~CdnOrigin();
 
   [[nodiscard]] std::string get_playlist_url() const;
+  void set_secrets(const std::vector<std::string>& secrets);
   // Those that /access asks.
   void set_seeders(std::vector<Endpoint> seeders);
 

@@ -39,6 +39,7 @@ ByteView encode_message(const Hello& hello, const MessageKey& key, MessageBuffer
   write_client_claims(writer, hello.claims);
   write_count(writer, "member count", hello.member_count, kMaxWelcomeMemberCount);
   writer.write_u8(pack_flags(hello.is_playing, hello.claims.is_in_session, hello.is_survey, hello.is_waiting));
+  writer.write_u16(hello.probe_cycle_size);
   write_padding(writer, compute_hello_size(hello, key.stream) - writer.get_written().size() - kHelloTrailerSize);
   return finish_message(writer, key);
 }
@@ -55,6 +56,7 @@ void read_message(WireReader& reader, Hello& hello) {
   hello.claims = read_client_claims(reader);
   hello.member_count = reader.read_bounded<std::uint8_t>(kMaxWelcomeMemberCount);
   reader.read_flags(hello.is_playing, hello.claims.is_in_session, hello.is_survey, hello.is_waiting);
+  hello.probe_cycle_size = reader.read_u16();
   read_padding(reader);
   reader.skip_extensions();
   reader.skip_mac();

@@ -40,6 +40,8 @@ struct Hello {
   bool is_survey = false;
   bool is_waiting = false;          // The viewer found no capacity in the pool, and has not been admitted since.
   std::uint32_t refusal_token = 0;  // Unpredictable. A server of any version repeats it in a Refusal.
+  // For monitoring: the candidates that a playing viewer probes in turn, or 0 if this is not such a probe.
+  std::uint16_t probe_cycle_size = 0;
 };
 
 // A reading of the clock of the publisher of `epoch`, never earlier than the true value. `epoch` is 0 if unknown.

@@ -73,6 +73,15 @@ void Seeder::set_publishers(TimePoint now, const std::vector<Endpoint>& publishe
   replicas_.update_timeout(*replica);
 }
 
+void Seeder::set_upload_cap(TimePoint now, DataRate upload_cap) {
+  config_.upload_cap = upload_cap;
+  server_.set_upload_cap(now, upload_cap);
+  prober_.set_upload_cap(upload_cap);
+  revocations_.set_upload_cap(upload_cap);
+  update_upload_rates();
+  publish_host_state(now);
+}
+
 void Seeder::receive_datagram(TimePoint now, const Datagram& datagram) {
   const std::optional<StreamNumber> stream = peek_stream(datagram.payload);
   if (!stream) return;

@@ -51,6 +51,8 @@ class Seeder : public Node {
   void set_advertised_endpoint(const Endpoint& endpoint);
   void set_publishers(TimePoint now, const std::vector<Endpoint>& publishers);
   void set_peers(const std::vector<Endpoint>& peers) { config_.peers = peers; }
+  // As Server::set_upload_cap.
+  void set_upload_cap(TimePoint now, DataRate upload_cap);
   // For a report that the server of another thread has received.
   void forward_corruption_report(TimePoint now, StreamNumber stream, const ForwardedReport& report);
 

@@ -16,6 +16,14 @@ constexpr double kStatusShare = 0.03;
 
 }  // namespace
 
+void BudgetPool::set_upload_cap(DataRate upload_cap) {
+  const std::lock_guard lock(mutex_);
+  const double ratio = upload_cap / std::exchange(upload_cap_, upload_cap);
+  for (Entry& entry : entries_) {
+    for (DataRate* rate : {&entry.budget.grant_rate, &entry.budget.send_rate}) *rate = *rate * ratio;
+  }
+}
+
 UploadBudget BudgetPool::update_budget(int index, const ServerStatistics& statistics) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_.at(index);
@@ -85,6 +93,10 @@ ServerStatistics BudgetPool::sum_statistics() const {
     total.usable_capacity += part.usable_capacity;
     total.excess_loss += part.excess_loss / static_cast<double>(entries_.size());
     total.cpu_utilization = std::max(total.cpu_utilization, part.cpu_utilization);
+    total.core_utilization = std::max(total.core_utilization, part.core_utilization);
+    total.loss_report_time = std::max(total.loss_report_time, part.loss_report_time);
+    total.cyclic_probe_count += part.cyclic_probe_count;
+    total.probe_cycle_size_sum += part.probe_cycle_size_sum;
     total.has_probe_loss |= part.has_probe_loss;
     total.timed_out_viewer_count += part.timed_out_viewer_count;
     total.shed_viewer_count += part.shed_viewer_count;

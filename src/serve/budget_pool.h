@@ -21,6 +21,8 @@ class BudgetPool {
   // All budgets start at 0. Requires `upload_cap` >= `server_count` * kMinCapPerServer.
   BudgetPool(DataRate upload_cap, int server_count) : upload_cap_(upload_cap), entries_(server_count) {}
 
+  // Scales all budgets, which each server gets at its next update.
+  void set_upload_cap(DataRate upload_cap);
   // Returns the new budget of server `index`, which must apply it before it sends again.
   UploadBudget update_budget(int index, const ServerStatistics& statistics);
   // That of server 0. Returns whether it has changed: then update server 0, the others, and server 0 again.

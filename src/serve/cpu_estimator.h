@@ -27,6 +27,7 @@ class CpuEstimator {
 
   // Of the thread or of its cores, whichever is higher, from 0 to 1.
   [[nodiscard]] double get_utilization() const { return std::max(utilization_, core_utilization_); }
+  [[nodiscard]] double get_thread_utilization() const { return utilization_; }
   // Seeders that share a core have their backlogs together, so this decides how fast those drain. It is 0 unless
   // it clearly exceeds the thread's own utilization.
   [[nodiscard]] double get_core_utilization() const { return core_utilization_; }

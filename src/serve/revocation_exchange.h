@@ -25,6 +25,7 @@ class RevocationExchange {
   void send_due_messages(TimePoint now, std::span<const MemberRecord> members, std::span<const Endpoint> publishers);
   // Asks new members without waiting for that call, since viewers wait for the catch-up.
   void advance_catch_up(TimePoint now, std::span<const MemberRecord> members, std::span<const Endpoint> publishers);
+  void set_upload_cap(DataRate upload_cap) { upload_cap_ = upload_cap; }
 
   [[nodiscard]] const RevocationLog& get_log() const { return log_; }
   // Whether the log may decide which viewers are admitted.

@@ -74,6 +74,13 @@ void Server::remove_stream(TimePoint now, StreamNumber stream) {
   scheduler_.remove_stream(*stream_index);
 }
 
+void Server::set_upload_cap(TimePoint now, DataRate upload_cap) {
+  if (std::exchange(upload_cap_, upload_cap) == upload_cap) return;
+  estimator_.restart_estimate(now);
+  update_limits(now);
+  scheduler_.request_all_statuses(now);
+}
+
 void Server::set_upload_budget(TimePoint now, const UploadBudget& budget) {
   if (budget.send_rate > upload_budget_.send_rate) scheduler_.resume_bursts(now);
   upload_budget_ = budget;
@@ -169,7 +176,8 @@ ServerStatistics Server::get_statistics() const {
   ServerStatistics statistics = statistics_;
   statistics.committed_rate = ledger_.get_committed_rate();
   statistics.usable_capacity = ledger_.get_capacity();
-  statistics.cpu_utilization = cpu_.get_utilization();
+  statistics.cpu_utilization = cpu_.get_thread_utilization();
+  statistics.core_utilization = cpu_.get_utilization();
   if (can_open_connection({}) && streams_.has_accepting_stream() && !host_state_.is_draining)
     statistics.available_rate = ledger_.get_available_rate(Claims::Role::kViewer, false);
   if (const auto index = shedding_order_.find_first_connection()) {
@@ -309,7 +317,10 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
     ++statistics_.corruption_report_count;
     corruption_monitor_.add_report(now, now - connection.open_time, statistics_.viewer_count - 1);
   }
-  if (connection.has_sent_media) estimator_.add_report(request.report, connection.report_interval);
+  if (connection.has_sent_media && estimator_.add_report(request.report, connection.report_interval) &&
+      connection.role == Claims::Role::kViewer) {
+    statistics_.loss_report_time = now;
+  }
 }
 
 void Server::close_connection(TimePoint now, std::uint32_t index) {

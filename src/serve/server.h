@@ -42,6 +42,9 @@ class Server final : public ContentSink {
   // For a driver that measures its thread, at least every 100 ms. Grants and the advertised load then follow the CPU
   // where it is scarcer than the upload cap, and an overload sheds viewers.
   void record_thread_times(TimePoint now, const ThreadTimes& times);
+  // The driver then calls set_upload_budget, which alone limits the send rate.
+  void set_upload_cap(TimePoint now, DataRate upload_cap);
+  [[nodiscard]] DataRate get_upload_cap() const { return upload_cap_; }
   // For a driver whose wall clock may be corrected. The expiry of open connections follows it too.
   void set_unix_time_offset(TimePoint now, Duration offset);
   [[nodiscard]] Duration get_unix_time_offset() const { return authenticator_.get_unix_time_offset(); }

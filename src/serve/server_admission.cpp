@@ -110,6 +110,8 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
 
   const ServerContent& content = *stream_content;
   statistics_.viewer_hello_count += is_viewer ? 1 : 0;
+  statistics_.cyclic_probe_count += hello->probe_cycle_size > 0 ? 1 : 0;
+  statistics_.probe_cycle_size_sum += hello->probe_cycle_size;
   statistics_.refused_hello_count += is_viewer && available_rate == DataRate{} ? 1 : 0;
   // A viewer also waits after an outage of its own link, or while the seeders start.
   if (is_viewer && hello->is_waiting && accepts_clients && is_below_stream_rate(available_rate, content.window))

@@ -17,15 +17,19 @@ struct ServerStatistics {
   int viewer_count = 0;
   int seeder_count = 0;
   DataRate committed_rate;
-  DataRate usable_capacity;     // The upload cap, or less if clients' reports show that the link carries less.
-  double excess_loss = 0;       // What clients have lately reported beyond the loss of their other paths.
-  bool has_probe_loss = false;  // Probes to other seeders were lately lost.
+  DataRate usable_capacity;  // The upload cap, or less if clients' reports show that the link carries less.
+  double excess_loss = 0;    // What clients have lately reported beyond the loss of their other paths.
+  TimePoint loss_report_time = kDistantPast;  // Of the latest viewer's report that `excess_loss` includes.
+  bool has_probe_loss = false;                // Probes to other seeders were lately lost.
   double cpu_utilization = 0;   // Of the time that the thread can get, from 0 to 1. Of several threads, the highest.
+  double core_utilization = 0;  // Includes the system calls of processes that would yield the core.
   DataRate available_rate;      // To new viewers.
   std::pair<int, std::uint64_t> busiest_token;  // Its connection count and its ID, or 0 if no token has many.
   DataSize sent_size;
-  std::uint64_t viewer_hello_count = 0;   // Those answered with a Welcome.
-  std::uint64_t refused_hello_count = 0;  // Those whose Welcome offered no rate.
+  std::uint64_t viewer_hello_count = 0;  // Those answered with a Welcome.
+  std::uint64_t cyclic_probe_count = 0;  // Those with a `probe_cycle_size`.
+  std::uint64_t probe_cycle_size_sum = 0;
+  std::uint64_t refused_hello_count = 0;  // Hellos whose Welcome offered no rate.
   std::uint64_t refused_retry_count = 0;  // Those of waiting viewers whose Welcome offered less than the stream.
   std::uint64_t denied_connection_count = 0;
   std::uint64_t timed_out_viewer_count = 0;  // Connections on which the viewer fell silent without closing them.

@@ -15,6 +15,11 @@ class UplinkEstimator {
  public:
   explicit UplinkEstimator(DataRate upload_cap) : upload_cap_(upload_cap), rate_(upload_cap), train_rate_(upload_cap) {}
 
+  // An estimate below both caps is the link's rate, and stays.
+  void set_upload_cap(DataRate upload_cap) {
+    rate_ = rate_ == upload_cap_ ? upload_cap : std::min(rate_, upload_cap);
+    upload_cap_ = upload_cap;
+  }
   // The link carried `size` between the arrivals of a train's first and last packets, which were `gap` apart.
   void add_sample(DataSize size, Duration gap);
   // Whether the latest sample agrees with the estimate.

@@ -33,6 +33,7 @@ class UplinkProber {
   void send_answer(TimePoint now, const Datagram& request, std::uint64_t id, const MessageKey& key,
                    DataSize received_size = {});
 
+  void set_upload_cap(DataRate upload_cap) { estimator_.set_upload_cap(upload_cap); }
   // At most the upload cap.
   [[nodiscard]] DataRate get_rate() const { return estimator_.get_rate(); }
   [[nodiscard]] double get_rate_fraction() const { return estimator_.get_rate_fraction(); }

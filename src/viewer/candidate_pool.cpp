@@ -201,7 +201,8 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
     if (++candidate->unanswered_probe_count > kRetryProbeCount) candidate->offer = {};
     // One sample of members at a time is enough, and a full seeder has no capacity for more.
     fetcher.send_probe(now, candidate->get_endpoint(),
-                       fetcher.is_playing() ? std::exchange(member_count, 0) : member_count);
+                       fetcher.is_playing() ? std::exchange(member_count, 0) : member_count,
+                       static_cast<std::uint16_t>(fetcher.is_playing() && !has_sessions_ ? candidates_.size() : 0));
   }
 }
 

@@ -230,7 +230,7 @@ void WebTransportServer::accept_connection(TimePoint now, const Datagram& packet
   const std::uint32_t address_tag = compute_reporter_tag(packet.source);
   const TrafficClass traffic_class = classify_handshake(now, address_tag);
   if (!budget_.has_budget(now, traffic_class)) return;
-  const bool is_full = get_session_count() >= config_.max_session_count;
+  const bool is_full = get_session_count() >= config_.get_max_session_count();
   const std::optional<std::uint32_t> victim_index =
       is_full ? eviction_order_.find_victim(now, address_tag) : std::nullopt;
   if (is_full && !victim_index) return;

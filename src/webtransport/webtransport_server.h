@@ -19,7 +19,7 @@ struct WebTransportConfig {
   std::string server_name;
   // Selects the certificate. It is read for each handshake, because a machine's date may be corrected after the start.
   std::function<Duration()> read_unix_time;
-  std::size_t max_session_count = 1024;
+  std::function<std::size_t()> get_max_session_count = [] { return 1024; };
 };
 
 // Accepts browsers on a seeder's port. To the seeder, a session is a viewer at the address from which it was opened,

@@ -71,10 +71,11 @@ def read_process_state(process_id):
     return fields[0], int(fields[1])
 
 
-def fetch_url(url):
+def fetch_url(url, headers=None):
     """Returns the HTTP status and the body, or (None, "") if nothing listens."""
+    request = urllib.request.Request(url, headers=headers or {})
     try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=10) as response:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10) as response:
             return response.status, response.read().decode(errors="replace")
     except urllib.error.HTTPError as error:
         return error.code, error.read().decode()

@@ -30,7 +30,7 @@ def test_roles_follow_a_renumbered_network_and_outlast_sighup(deployment, long_s
 
     for process in publisher, viewer, *local_seeders:
         process.send_signal(signal.SIGHUP)
-        process.wait_for_log("warning: ignoring SIGHUP")
+        process.wait_for_log("info: reloaded" if process in local_seeders else "warning: ignoring SIGHUP")
 
     # Publication needs three holders, so it continues only if a remote seeder registers again.
     remote.configure_network("address delete 192.0.2.2/24 dev eth0", "address add 192.0.2.12/24 dev eth0")

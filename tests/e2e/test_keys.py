@@ -146,7 +146,7 @@ def test_unusable_key_file_is_named_with_its_cause(deployment, tmp_path):
     (tmp_path / "video.ts").write_bytes(b"\x47" * 1_000_000)
     causes = {deployment.seeder_key_path: "this is a seeder key; expected a publisher key",
               tmp_path / "missing.key": "No such file or directory", tmp_path: "Is a directory",
-              tmp_path / "video.ts": "expected one line"}
+              tmp_path / "video.ts": "has 65536 bytes or more"}
     for path, cause in causes.items():
         result = run_braidcast("token", "--key", path)
         assert (result.returncode, result.stdout) == (2, "")

@@ -10,6 +10,7 @@ from processes import REPOSITORY, allocate_address, fetch_metrics, fetch_url, ru
 ALERTS_PATH = REPOSITORY / "monitoring" / "alerts.yml"
 SCRAPE_INTERVALS_S = [5, 10, 15, 30, 60, 120]
 REFUSAL_ALERT = 'alertname="BraidcastViewersRefused"'
+LOSS_ALERTS = 'alertname=~"BraidcastSeeder(LinkLossy|Avoided)"'
 PUBLICATION_ALERT = 'alertname="BraidcastNothingPublished"'
 
 
@@ -74,7 +75,7 @@ def test_a_seeder_with_reported_loss_is_not_also_unreachable(tmp_path):
 
 def test_a_seeder_stays_lossy_until_the_viewers_that_left_it_retry(tmp_path):
     series = make_lossy_seeder_series(lambda time_s: 20 * (time_s >= 200))
-    check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederLinkLossy"',
+    check_alert_states(tmp_path, series, 5, LOSS_ALERTS,
                        {time_s: time_s < 215 for time_s in range(140, 300, 5)})
 
 
@@ -105,13 +106,13 @@ def test_a_seeder_that_a_few_viewers_have_left_has_an_alert_only_after_loss(tmp_
 def test_a_seeder_stays_lossy_through_the_longest_retry_delay(tmp_path, interval_s, remaining_count):
     states = dict.fromkeys(range(140, 760, 20), True) | {1200: False}
     series = make_lossy_seeder_series(lambda _: remaining_count)
-    check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastSeederLinkLossy"', states)
+    check_alert_states(tmp_path, series, interval_s, LOSS_ALERTS, states)
 
 
 def test_a_seeder_that_viewers_leave_before_its_loss_has_lasted_is_lossy(tmp_path):
     series = make_lossy_seeder_series(lambda _: 0)
     series['seeder_reported_excess_loss_ratio{instance="lossy"}'] = lambda time_s: 0.03 * (time_s == 150)
-    check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederLinkLossy"', {175: True, 600: True})
+    check_alert_states(tmp_path, series, 5, LOSS_ALERTS, {175: True, 600: True})
     states = dict.fromkeys(range(150, 600, 5), False)
     check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederUnreachable"', states)
 
@@ -132,9 +133,10 @@ def test_a_repaired_loss_does_not_explain_a_later_departure_of_all_viewers(tmp_p
     check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastSeederUnreachable"', states)
 
 
-def make_large_pool_series(seeder_count, has_loss, stopped_seeder_count=0):
+def make_large_pool_series(seeder_count, has_loss, candidate_count=None):
     """80 viewers probe the seeder `tested` in phase, once per cycle. It is unused, from 155 s on if `has_loss`."""
-    cycle_duration_s = 2.7 * (seeder_count + stopped_seeder_count - 4)
+    candidate_count = candidate_count or min(seeder_count, 60)
+    cycle_duration_s = 2.7 * (candidate_count - 4)
     series = {
         'seeder_reported_excess_loss_ratio{instance="tested"}': lambda time_s: 0.2 * has_loss * (120 <= time_s < 160),
         'healthy{instance="tested"}': lambda _: 1,
@@ -144,6 +146,9 @@ def make_large_pool_series(seeder_count, has_loss, stopped_seeder_count=0):
     for index in range(1, seeder_count):
         series[f'seeder_viewer_connections{{instance="{index}"}}'] = lambda _: 8
         series[f'server_capacity_bytes_per_second{{instance="{index}"}}'] = lambda _: 1000
+    # One seeder stands for all that the probes reach.
+    for name, factor in ("cyclic_probes", 1), ("cyclic_probe_candidates", candidate_count):
+        series[f'seeder_{name}_total{{instance="1"}}'] = lambda time_s, factor=factor: 30 * factor * time_s
     return series
 
 
@@ -152,7 +157,7 @@ def make_large_pool_series(seeder_count, has_loss, stopped_seeder_count=0):
 def test_a_seeder_of_a_large_pool_stays_lossy_between_probes(tmp_path, seeder_count, interval_s):
     series = make_large_pool_series(seeder_count, has_loss=True)
     states = dict.fromkeys(range(200, 600, 5), True)
-    check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastSeederLinkLossy"', states)
+    check_alert_states(tmp_path, series, interval_s, LOSS_ALERTS, states)
 
 
 @pytest.mark.parametrize("seeder_count, interval_s", [(24, 5), (40, 5), (40, 15), (40, 60), (60, 120)])
@@ -161,10 +166,15 @@ def test_an_unused_seeder_of_a_large_pool_has_no_alert_between_probes(tmp_path, 
     check_alert_states(tmp_path, series, interval_s, 'instance="tested"', dict.fromkeys(range(0, 600, 5), False))
 
 
-@pytest.mark.xfail(reason="no seeder's metric shows the viewers' candidate count", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("seeder_count, stopped_seeder_count", [(100, 0), (14, 26)])
 def test_an_unused_seeder_has_no_alert_if_viewers_probe_extra_candidates(tmp_path, seeder_count, stopped_seeder_count):
-    series = make_large_pool_series(seeder_count, has_loss=False, stopped_seeder_count=stopped_seeder_count)
+    series = make_large_pool_series(seeder_count, has_loss=False, candidate_count=seeder_count + stopped_seeder_count)
+    check_alert_states(tmp_path, series, 5, 'instance="tested"', dict.fromkeys(range(0, 300, 5), False))
+
+
+def test_an_unused_seeder_has_no_alert_if_all_viewers_are_browsers(tmp_path):
+    series = make_large_pool_series(14, has_loss=False)
+    series |= {name: lambda _: 0 for name in series if "cyclic_probe" in name or "hellos" in name}
     check_alert_states(tmp_path, series, 5, 'instance="tested"', dict.fromkeys(range(0, 300, 5), False))
 
 
@@ -190,11 +200,17 @@ def test_restarts_of_seeders_are_no_drop_of_an_audience_that_is_connected(tmp_pa
     check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastAudienceDropped"', states)
 
 
-@pytest.mark.xfail(reason="no metric shows the repair until a viewer returns", strict=True, raises=AssertionError)
-def test_lossy_alert_ends_within_45_s_of_a_repair_before_any_viewer_retries(tmp_path):
+@pytest.mark.parametrize("has_probe_loss", [False, True])
+def test_lossy_alert_ends_within_45_s_of_a_repair_before_any_viewer_retries(tmp_path, has_probe_loss):
     repair_time_s = 160
-    series = make_lossy_seeder_series(lambda time_s: 20 * (time_s >= 240))
-    check_alert_states(tmp_path, series, 5, 'instance="lossy"', {repair_time_s: True, repair_time_s + 45: False})
+    series = make_lossy_seeder_series(lambda time_s: 20 * (time_s >= 240), has_probe_loss)
+    series['seeder_loss_report_age_seconds{instance="lossy"}'] = lambda time_s: max(time_s - 155, 0)
+    series['seeder_reported_excess_loss_ratio{instance="lossy"}'] = (
+        lambda time_s: (time_s >= 120) * 0.3 * 0.5 ** (max(time_s - 155, 0) / 17))
+    check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederLinkLossy"',
+                       {repair_time_s: True, repair_time_s + 45: has_probe_loss})
+    check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederAvoided"',
+                       {repair_time_s: False, repair_time_s + 45: not has_probe_loss})
 
 
 def make_takeover_series(interval_s, offset_s, takeover_time_s, standby_start_time_s=0, restarts=False):
@@ -288,7 +304,10 @@ def test_prometheus_scrapes_every_role_and_raises_an_alert(deployment, long_samp
     assert set(re.findall(r"braidcast_\w+", (REPOSITORY / "docs" / "monitoring.md").read_text())) == names
 
     for query in ["sum(braidcast_healthy) == 5", "braidcast_viewer_played_segments_total > 0",
-                  "sum(braidcast_seeder_reported_played_segments_total) > 0"]:
+                  "sum(braidcast_seeder_reported_played_segments_total) > 0",
+                  "min(braidcast_seeder_loss_report_age_seconds) < 5",
+                  "sum(braidcast_seeder_cyclic_probe_candidates_total)"
+                  " / sum(braidcast_seeder_cyclic_probes_total) == 3"]:
         wait_until(lambda: has_result(query), query)
     alert = 'ALERTS{alertname="BraidcastTooFewHolders", alertstate="firing"}'
     deployment.seeders[0].kill()

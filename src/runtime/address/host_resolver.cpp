@@ -16,8 +16,15 @@ constexpr int kMaxBackoffCheckCount = 10;
 HostResolver::HostResolver(EventLoop& loop, HostResolverConfig config)
     : config_(std::move(config)),
       random_(derive_random_seed(generate_secret(), "resolver")),
-      timer_(loop, [this] { process_timeout(); }),
-      results_(config_.addresses.size()) {
+      timer_(loop, [this] { process_timeout(); }) {
+  set_addresses(config_.addresses);
+}
+
+void HostResolver::set_addresses(const std::vector<std::string>& addresses) {
+  config_.addresses = addresses;
+  results_ = Results(addresses.size());
+  pending_results_ = {};
+  timer_.set_deadline(kNever);
   if (std::ranges::any_of(config_.addresses, has_host_name)) timer_.set_deadline(read_clock() + config_.check_interval);
 }
 

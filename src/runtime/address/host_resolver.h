@@ -27,6 +27,8 @@ class HostResolver {
  public:
   HostResolver(EventLoop& loop, HostResolverConfig config);
 
+  // Abandons a running lookup of the previous addresses.
+  void set_addresses(const std::vector<std::string>& addresses);
   void wait_for_lookup() const {
     if (pending_results_.valid()) pending_results_.wait();
   }

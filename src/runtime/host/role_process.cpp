@@ -45,12 +45,15 @@ void RoleProcess::finish_run(const std::string& error) {
   loop_.request_stop();
 }
 
-bool RoleProcess::run_until_finished(const Callback& begin_shutdown, SnapshotFunction take_snapshot) {
+bool RoleProcess::run_until_finished(const Callback& begin_shutdown, SnapshotFunction take_snapshot,
+                                     ReloadFunction prepare_reload) {
   take_snapshot_ = std::move(take_snapshot);
-  const SignalWatcher signal_watcher(loop_, [&] {
+  Reloader reloader(loop_, std::move(prepare_reload));
+  const auto handle_termination = [&] {
     log_info("shutting down after a signal");
     begin_shutdown();
-  });
+  };
+  const SignalWatcher signal_watcher(loop_, handle_termination, [&] { reloader.request_reload(); });
   loop_.run_until_stopped();
   const bool has_all_events = !event_log_ || event_log_->wait_until_written();
   return has_all_events && !has_failed_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "runtime/host/node_host.h"
+#include "runtime/host/reloader.h"
 #include "runtime/logging/event_log.h"
 #include "runtime/monitoring/monitor_server.h"
 
@@ -28,8 +29,10 @@ class RoleProcess {
   // Ends the run. If `error` is not empty, it is logged and the run fails.
   void finish_run(const std::string& error = {});
 
-  // Calls `begin_shutdown` after SIGTERM or SIGINT. Returns whether the run succeeded and all events were written.
-  bool run_until_finished(const Callback& begin_shutdown, SnapshotFunction take_snapshot);
+  // Calls `begin_shutdown` after SIGTERM or SIGINT, and `prepare_reload` after SIGHUP. Returns whether the run
+  // succeeded and all events were written.
+  bool run_until_finished(const Callback& begin_shutdown, SnapshotFunction take_snapshot,
+                          ReloadFunction prepare_reload = {});
 
  private:
   NodeHostConfig host_config_;

@@ -41,12 +41,16 @@ bool is_terminal_closed() { return isatty(STDERR_FILENO) == 0 && errno == EIO; }
 
 }  // namespace
 
-SignalWatcher::SignalWatcher(EventLoop& loop, Callback callback)
-    : watcher_(loop, [callback = std::move(callback)] {
+void log_ignored_hangup() {
+  log_warning("ignoring SIGHUP: this process has no settings to reload; SIGTERM shuts down");
+}
+
+SignalWatcher::SignalWatcher(EventLoop& loop, Callback handle_termination, Callback handle_hangup)
+    : watcher_(loop, [handle_termination = std::move(handle_termination), handle_hangup = std::move(handle_hangup)] {
         eventfd_t counter = 0;
         if (eventfd_read(get_signal_descriptor(), &counter) != 0) return;
-        if (counter % kHangupIncrement != 0 || is_terminal_closed()) return callback();
-        log_warning("ignoring SIGHUP: options and keys are read only at startup; SIGTERM shuts down");
+        if (counter % kHangupIncrement != 0 || is_terminal_closed()) return handle_termination();
+        handle_hangup();
       }) {
   watcher_.set_descriptor(get_signal_descriptor());
   set_signal_handlers(forward_signal);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "publisher/registration.h"
+#include "runtime/loop/clock.h"
 
 namespace braidcast {
 namespace {
@@ -38,6 +39,12 @@ void add_admission_metrics(const SeederStatistics& statistics, MonitorSnapshot& 
                       "The rate that it offers to new viewers");
   snapshot.add_metric("seeder_cpu_utilization_ratio", server.cpu_utilization,
                       "Of the time that its busiest thread can get");
+  snapshot.add_metric("seeder_core_utilization_ratio", server.core_utilization,
+                      "The load that it reports to viewers; includes system calls of processes that would yield");
+  snapshot.add_metric("seeder_cyclic_probes_total", server.cyclic_probe_count,
+                      "Probes of viewers that probe all their candidates in turn");
+  snapshot.add_metric("seeder_cyclic_probe_candidates_total", server.probe_cycle_size_sum,
+                      "The sum of the candidate counts of those probes");
   snapshot.add_metric("seeder_viewer_hellos_total", server.viewer_hello_count,
                       "Viewers' handshakes and probes that it answered");
   snapshot.add_metric("seeder_refused_hellos_total", server.refused_hello_count, "Those to which it offered no rate");
@@ -122,14 +129,20 @@ MonitorSnapshot make_seeder_snapshot(const SeederStatistics& statistics, const S
   snapshot.add_metric("seeder_key_fingerprint", statistics.key_fingerprint, "Equal for all seeders of one stream");
   add_admission_metrics(statistics, snapshot);
   add_stream_metrics(statistics.streams, snapshot);
-  snapshot.add_metric("seeder_reported_played_segments_total", server.reported_played_count,
-                      "Played segments that viewers reported to this seeder");
-  snapshot.add_metric("seeder_reported_skipped_segments_total", server.reported_skipped_count,
-                      "Skipped segments that viewers reported to this seeder");
+  snapshot.add_metric(
+      "seeder_reported_played_segments_total", server.reported_played_count,
+      "Played segments that viewers reported to this seeder; a lower bound if connections have timed out");
+  snapshot.add_metric(
+      "seeder_reported_skipped_segments_total", server.reported_skipped_count,
+      "Skipped segments that viewers reported to this seeder; a lower bound if connections have timed out");
   snapshot.add_metric("seeder_corruption_reports_total", server.corruption_report_count,
                       "Viewers that left this seeder after a corrupt packet");
   snapshot.add_metric("seeder_reported_excess_loss_ratio", server.excess_loss,
                       "Loss that viewers report beyond that of their other paths");
+  snapshot.add_metric(
+      "seeder_loss_report_age_seconds",
+      server.loss_report_time == kDistantPast ? HUGE_VAL : to_seconds(read_clock() - server.loss_report_time),
+      "Time since a viewer last reported its loss");
   snapshot.add_metric("seeder_probe_loss", server.has_probe_loss, "1 if a probe of its link was lost within 10 s");
   add_server_metrics(server, snapshot);
   add_socket_metrics(socket, snapshot);

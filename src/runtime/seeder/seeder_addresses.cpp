@@ -88,6 +88,14 @@ SeederAddressUpdater::SeederAddressUpdater(NodeHost& host, Seeder& seeder, const
   poll_interfaces();
 }
 
+void SeederAddressUpdater::replace_addresses(const SeederConfig& config, const SeederAddressNames& names) {
+  publisher_resolver_.set_addresses(names.publishers);
+  peer_resolver_.set_addresses(names.peers);
+  seeder_.set_peers(config.peers);
+  if (config.publishers.empty()) inputs_.publishers = config.peers;
+  set_publishers(config.publishers);
+}
+
 void SeederAddressUpdater::poll_interfaces() {
   if (has_result(pending_addresses_)) {
     // An empty list is a failure, as for lack of descriptors.

@@ -35,6 +35,9 @@ class SeederAddressUpdater {
   // Construct it before the loop of `host` runs, so that the first heartbeat has the advertised address.
   SeederAddressUpdater(NodeHost& host, Seeder& seeder, const SeederConfig& config, const SeederAddressNames& names);
 
+  // Takes the publishers and the peers. `config` has publishers exactly if the first one had.
+  void replace_addresses(const SeederConfig& config, const SeederAddressNames& names);
+
  private:
   void set_publishers(std::vector<Endpoint> publishers);
   void set_configured_endpoint(const std::vector<Endpoint>& endpoints);

@@ -6,8 +6,25 @@
 #include "runtime/seeder/serving_threads.h"
 
 namespace braidcast {
+namespace {
 
-bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count, const SeederAddressNames& names) {
+void check_reloaded_config(const SeederConfig& config, const SeederConfig& initial_config, int thread_count) {
+  if (limit_serving_thread_count(thread_count, config.upload_cap) < thread_count) {
+    throw UserError("--upload-cap-mbps {} is too small to divide among {} threads; it takes a restart",
+                    config.upload_cap.to_mbps(), thread_count);
+  }
+  if (config.publishers.empty() != initial_config.publishers.empty())
+    throw UserError("--publisher would start or stop the default stream, which takes a restart");
+  if (!is_same_pool(config.pool_tag, initial_config.pool_tag)) {
+    throw UserError("{} has so few of its initial addresses that it may name another pool; it takes a restart",
+                    config.publishers.empty() ? "--peers" : "--publisher");
+  }
+}
+
+}  // namespace
+
+bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count, const SeederAddressNames& names,
+                const std::function<SeederSettings()>& reload_settings) {
   if (role.host.make_decorator && thread_count > 1) {
     throw UserError("--threads is {}; expected 1 with an emulated link", thread_count);
   }
@@ -36,7 +53,16 @@ bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count, c
     statistics.server = threads.get_server_statistics();
     return make_seeder_snapshot(statistics, threads.get_socket_statistics());
   };
-  return process.run_until_finished([&] { host.begin_shutdown(); }, take_snapshot);
+  const auto apply_settings = [&](const SeederSettings& settings) {
+    check_reloaded_config(settings.config, config, used_thread_count);
+    host.call_node([&](TimePoint now) { threads.set_upload_cap(now, settings.config.upload_cap); });
+    address_updater.replace_addresses(settings.config, settings.names);
+    log_info("reloaded --upload-cap-mbps {}, {} publishers and {} peers", settings.config.upload_cap.to_mbps(),
+             settings.config.publishers.size(), settings.config.peers.size());
+  };
+  ReloadFunction prepare_reload;
+  if (reload_settings) prepare_reload = [=] { return std::bind_front(apply_settings, reload_settings()); };
+  return process.run_until_finished([&] { host.begin_shutdown(); }, take_snapshot, prepare_reload);
 }
 
 }  // namespace braidcast

@@ -136,6 +136,7 @@ class ServingThreads::Worker : public ContentSink {
     post_call(&Server::set_content, std::move(content));
   }
   void remove_stream(TimePoint /*now*/, StreamNumber stream) override { post_call(&Server::remove_stream, stream); }
+  void set_upload_cap(DataRate upload_cap) { post_call(&Server::set_upload_cap, upload_cap); }
 
   BudgetTimer& get_budget_timer() { return budget_timer_; }
 
@@ -198,6 +199,16 @@ void ServingThreads::process_timeouts(TimePoint now) {
 }
 
 void ServingThreads::begin_shutdown(TimePoint now) { seeder_.begin_shutdown(now); }
+
+void ServingThreads::set_upload_cap(TimePoint now, DataRate upload_cap) {
+  pool_.set_upload_cap(upload_cap);
+  seeder_.set_upload_cap(now, upload_cap);
+  budget_timer_->renew_budget(now);
+  for (const auto& worker : workers_) {
+    worker->set_upload_cap(upload_cap);
+    worker->get_budget_timer().post_renewal();
+  }
+}
 
 SocketStatistics ServingThreads::get_socket_statistics() const {
   SocketStatistics total = budget_timer_->get_socket_statistics();

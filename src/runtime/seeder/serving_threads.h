@@ -31,6 +31,9 @@ class ServingThreads : public NodeDecorator {
   void process_timeouts(TimePoint now) override;
   void begin_shutdown(TimePoint now) override;
 
+  // Requires that limit_serving_thread_count allows the same threads for it.
+  void set_upload_cap(TimePoint now, DataRate upload_cap);
+
   // Both are sums over all threads.
   [[nodiscard]] ServerStatistics get_server_statistics() const { return pool_.sum_statistics(); }
   [[nodiscard]] SocketStatistics get_socket_statistics() const;

@@ -35,8 +35,10 @@ void accept_browsers(NodeHost& host, Server& server, const SeederKey& key, DataR
       .pool_secret = key.pool_secret,
       .server_name = make_server_name(advertised_endpoint, host.get_socket()->get_local_endpoint(), machine.nodename),
       .read_unix_time = read_unix_time,
-      .max_session_count =
-          std::clamp(static_cast<std::size_t>(upload_cap / kCapPerSession), kMinSessionCount, kMaxSessionCount)};
+      .get_max_session_count = [&server] {
+        const auto count = static_cast<std::size_t>(server.get_upload_cap() / kCapPerSession);
+        return std::clamp(count, kMinSessionCount, kMaxSessionCount);
+      }};
   host.attach_tunnel(
       [&](TunnelOutput& output) { return std::make_unique<WebTransportServer>(config, output, server.get_output()); });
 }

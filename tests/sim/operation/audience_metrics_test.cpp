@@ -1,6 +1,8 @@
 // What the seeders' counters say about the audience.
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <set>
 
 #include "seeder/seeder.h"
 #include "sim/support/simulation_fixture.h"
@@ -126,16 +128,36 @@ TEST_F(AudienceMetricsTest, CountsTheLastSegmentsOfExitingViewersOnLossyLinks) {
   EXPECT_EQ(sum_counters(&ServerStatistics::reported_played_count), count_events<PlayedEvent>(result));
 }
 
-// Expected failure: no message of a viewer arrives between its last segment and its exit.
-TEST_F(AudienceMetricsTest, KnownIssueLostReportOfAnExitingViewerIsNotCounted) {
-  const SimulationResult result = simulate_pool(R"(
-    duration_s = 6
-    seeders = [{name = "edge", count = 5, upload_cap_mbps = 100}]
-    viewers = [{name = "home", count = 4, rtt_ms = 20}]
-    faults = [{at_s = 5.5, action = "partition", target = "home", count = "all"},
-              {at_s = 5.9, action = "stop", target = "home", count = "all"}])");
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(sum_counters(&ServerStatistics::reported_played_count), count_events<PlayedEvent>(result)), "");
+// No message of a viewer arrives after either fault, so no seeder can know whether it continued to play.
+TEST_F(AudienceMetricsTest, TimedOutConnectionsMarkTheCountsAsLowerBounds) {
+  std::set<std::uint64_t> reported_counts;
+  std::set<std::uint64_t> true_counts;
+  for (const char* action : {"kill", "partition"}) {
+    const SimulationResult result = simulate_pool(fmt::format(R"(
+      duration_s = 16
+      seeders = [{{name = "edge", count = 5, upload_cap_mbps = 100}}]
+      viewers = [{{name = "home", count = 4, rtt_ms = 20}}]
+      faults = [{{at_s = 5.4, action = "{}", target = "home", count = "all"}}])",
+                                                              action));
+    reported_counts.insert(sum_counters(&ServerStatistics::reported_played_count));
+    true_counts.insert(count_events<PlayedEvent>(result));
+    EXPECT_GE(sum_counters(&ServerStatistics::timed_out_viewer_count), 4);
+  }
+  EXPECT_EQ(true_counts.size(), 2);
+  EXPECT_EQ(reported_counts.size(), 1);
+  EXPECT_LE(*reported_counts.begin(), *true_counts.begin());
+}
+
+TEST_F(AudienceMetricsTest, ProbesCountTheStoppedSeedersAmongTheCandidates) {
+  simulate_pool(R"(
+    duration_s = 20
+    stream = {bitrate_kbps = 300}
+    seeders = [{name = "edge", count = 8, upload_cap_mbps = 100}, {name = "stopped", count = 6, upload_cap_mbps = 100}]
+    viewers = [{name = "home", count = 8, rtt_ms = 20}]
+    faults = [{at_s = 8, action = "kill", target = "stopped", count = "all"}])");
+  const std::uint64_t probe_count = sum_counters(&ServerStatistics::cyclic_probe_count);
+  EXPECT_GT(sum_counters(&ServerStatistics::probe_cycle_size_sum), 12 * probe_count);
+  EXPECT_LE(sum_counters(&ServerStatistics::probe_cycle_size_sum), 14 * probe_count);
 }
 
 TEST_F(AudienceMetricsTest, CountsTheRetriesOfViewersThatAFullPoolRefuses) {

@@ -61,6 +61,7 @@ TEST_F(CpuEstimatorTest, RunQueueDelayLimitsTheLoadOfOtherProcesses) {
   };
   EXPECT_NEAR(measure_utilization(3500us), 0.45, 0.01);  // As measured beside a SCHED_IDLE process.
   EXPECT_NEAR(measure_utilization(15ms), 0.88, 0.01);    // The same process with the default priority.
+  EXPECT_LT(estimator.get_thread_utilization(), 0.26);   // Its running time and its delay.
 }
 
 TEST_F(CpuEstimatorTest, FullCoreCountsOnlyIfItDelaysTheThread) {

@@ -246,7 +246,7 @@ TEST_F(WebTransportTest, DeliversOnlyTheMessagesOfAViewer) {
 }
 
 TEST_F(WebTransportTest, ManyHandshakesMustProveTheirAddressAndStayWithinTheLimit) {
-  config.max_session_count = 140;
+  config.get_max_session_count = [] { return 140; };
   restart_server();
   for (int index = 0; index < 150; ++index) add_client();
   advance_time(kOneWayDelay + 10ms);
@@ -263,7 +263,7 @@ TEST_F(WebTransportTest, DiscardsAHelloThatWasMadeForPlainUdp) {
 }
 
 TEST_F(WebTransportTest, FullServerReplacesOnlyASessionWithoutAConnectionOfTheBusiestAddress) {
-  config.max_session_count = 5;
+  config.get_max_session_count = [] { return 5; };
   restart_server();
   const Client& spare = add_client(0x7F000003);
   const Client& playing = connect_client();
