@@ -1,5 +1,5 @@
 """The Debian package, unpacked outside the checkout, runs the main job."""
-import configparser
+import json
 import os
 import re
 import shlex
@@ -26,24 +26,49 @@ def prefix(tmp_path):
     return tmp_path / "root" / "usr"
 
 
-def start_service(deployment, prefix, command, options):
-    """Runs a unit's command line on its example configuration, with `options` replacing the example's addresses."""
-    unit_text = (prefix / f"lib/systemd/system/braidcast-{command}.service").read_text()
-    unit = configparser.ConfigParser(strict=False, interpolation=None)
-    unit.read_string(unit_text)
-    example_path = prefix / f"share/braidcast/examples/{command}.toml"
-    assert tomllib.loads(example_path.read_text()).keys() >= options.keys()
+class Service:
+    """Runs the commands of a unit as systemd would, with /etc and /run below the deployment's directory."""
 
-    credential_directory = deployment.make_path_prefix("credentials")
-    credential_directory.mkdir()
-    for path in (example_path, *deployment.token_path.parent.iterdir()):
-        if f"LoadCredential={path.name}:/etc/braidcast/{path.name}\n" in unit_text:
-            shutil.copy(path, credential_directory)
-    program, *arguments = shlex.split(unit["Service"]["ExecStart"].replace("%d", str(credential_directory)))
-    arguments += [f"--{name}={value}" for name, value in (options | {"metrics": allocate_address()}).items()]
-    if command == "watch":
-        arguments.append(f"--output={deployment.make_path_prefix(command)}.ts")
-    return deployment.start_process(command, [prefix / "bin" / program, *arguments], cwd="/")
+    def __init__(self, deployment, prefix, name, options):
+        """`options` replace the addresses of the example configuration."""
+        command, separator, instance = name.partition("@")
+        self.config_directory = deployment.make_path_prefix("etc") / instance
+        root = self.config_directory.parent if instance else self.config_directory
+        shutil.copytree(deployment.token_path.parent, self.config_directory)
+        self.config_path = self.config_directory / f"{command}.toml"
+        self.options = tomllib.loads((prefix / "share/braidcast/examples" / self.config_path.name).read_text())
+        self.write_config(options | {"metrics": allocate_address()})
+
+        credential_directory = deployment.make_path_prefix("credentials")
+        credential_directory.mkdir()
+        self.unit_text = (prefix / f"lib/systemd/system/braidcast-{command}{separator}.service").read_text()
+        for text, value in {"/etc/braidcast": root, "%i": instance, "%d": credential_directory, "%t": root}.items():
+            self.unit_text = self.unit_text.replace(text, str(value))
+        for directory in self.list_values("RuntimeDirectory"):
+            (root / directory).mkdir()
+        for credential in self.list_values("LoadCredential"):
+            shutil.copy(credential.split(":")[1], credential_directory / credential.split(":")[0])
+        for line in self.list_values("ExecStartPre"):
+            run_checked(*shlex.split(line))
+        program, *arguments = shlex.split(*self.list_values("ExecStart"))
+        if command == "watch":
+            arguments.append(f"--output={deployment.make_path_prefix(command)}.ts")
+        environment = os.environ | {"STATE_DIRECTORY": str(root.joinpath(*self.list_values("StateDirectory")))}
+        self.process = deployment.start_process(command, [prefix / "bin" / program, *arguments], cwd="/",
+                                                env=environment)
+
+    def list_values(self, setting):
+        return re.findall(rf"^{setting}=\+?(.*)", self.unit_text, re.MULTILINE)
+
+    def write_config(self, options):
+        assert self.options.keys() >= options.keys()
+        self.options |= options
+        self.config_path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in self.options.items()))
+
+    def reload_config(self, options):
+        self.write_config(options)
+        for line in self.list_values("ExecReload"):
+            run_checked(*shlex.split(line.replace("${MAINPID}", str(self.process.pid))))
 
 
 def build_example(prefix, output_path):
@@ -68,6 +93,17 @@ def test_installation_reloads_the_units_and_restarts_no_service(prefix, tmp_path
     assert run_checked(*unshare, "sh", "-c", script, cwd=control_directory) == "ldconfig\nsystemctl daemon-reload\n"
 
 
+def test_systemd_accepts_the_units_and_instances_share_no_path_or_user(prefix):
+    paths = list(prefix.glob("lib/systemd/system/*.service"))
+    assert len(paths) == 6
+    for path in paths:
+        text = path.read_text()
+        private_values = re.findall(r"/etc/braidcast\S*|%t\S*|(?:Directory|\bUser)=.*", text)
+        assert all(("%i" in value) == ("@" in path.name) for value in private_values)
+        path.write_text(text.replace("ExecStart=braidcast", f"ExecStart={prefix}/bin/braidcast"))
+    assert "braidcast" not in run_checked("systemd-analyze", "verify", "--man=no", *paths, stderr=subprocess.STDOUT)
+
+
 def test_library_contains_no_server_code():
     library_path = BRAIDCAST.parent / "src/capi/libbraidcast.so"
     class_names = set(re.findall(r" [TtWw] braidcast::(\w+)::", run_checked("nm", "--demangle", library_path)))
@@ -84,14 +120,18 @@ def test_services_and_library_deliver_the_stream(deployment, prefix, sample_path
     example_path = build_example(prefix, tmp_path / "embedded_viewer")
 
     addresses = [allocate_address() for _ in range(4)]
-    for address in addresses:
-        start_service(deployment, prefix, "seed", {"publisher": deployment.publisher_address, "listen": address})
-    viewer = start_service(deployment, prefix, "watch", {"seeders": addresses[0], "http": allocate_address()})
+    seeders = [Service(deployment, prefix, name, {"publisher": deployment.publisher_address, "listen": address})
+               for name, address in zip(["seed", "seed@b", "seed@c", "seed@d"], addresses)]
+    viewer = Service(deployment, prefix, "watch", {"seeders": addresses[0], "http": allocate_address()}).process
     link = f"braidcast://{addresses[1]}/{deployment.token_path.read_text().strip()}"
     with open(tmp_path / "embedded.ts", "wb") as output_file:
         embedded_viewer = deployment.start_process("embedded", [example_path, link], stdout=output_file)
-    publisher = start_service(deployment, prefix, "publish",
-                              {"listen": deployment.publisher_address, "input": sample_path})
+    options = {"listen": deployment.publisher_address, "input": str(sample_path)}
+    publisher = Service(deployment, prefix, "publish@match17", options).process
+    for seeder in seeders[:2]:
+        seeder.process.wait_for_log("registered")
+        seeder.reload_config({"upload-cap-mbps": 500})
+        seeder.process.wait_for_log("reloaded --upload-cap-mbps 500")
 
     assert [process.wait(60) for process in (publisher, viewer, embedded_viewer)] == [0, 0, 0]
     assert_same_bytes(viewer.output_path, sample_path)
