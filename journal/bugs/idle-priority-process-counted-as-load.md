@@ -30,4 +30,4 @@ A process at nice 19 does delay the seeders, and still raises their report from 
 **Still open.** /proc/stat separates only the user time of a process at nice 19. With seeders at 43%, the script's process took 26% there
 and 19% in system calls, and the seeders reported 62%; no viewer skipped. Dividing the system time in the ratio of the user times would
 give 11% for those counters, because a seeder spends over nine tenths of its time in the kernel. That would hide a busy pool, so it was
-not adopted. `CoreMonitorTest.KnownIssueSystemTimeOfAProcessWithAPositiveNiceValueIsLoad` has those counters.
+not adopted. Since 0.4.0, [no alert uses that estimate](../alert-evidence.md).

@@ -1,4 +1,4 @@
-# `BraidcastSeederLinkLossy` can outlast the repair of the link (open)
+# `BraidcastSeederLinkLossy` can outlast the repair of the link
 
 Found by tests/e2e/check_alerts.py, in one of five runs: the last viewers left as the link was repaired, and none retried within the 45 s in
 which the check expects the alert to end.
@@ -13,4 +13,4 @@ risk of their playback, which was not attempted.
 Since the alert [holds until viewers return](lossy-alert-lapses-between-retries.md), it outlasted those 45 s in one of two runs, at 8% loss.
 The hold also covers a seeder that keeps up to a tenth of its viewers, so this may be more frequent than before.
 
-**Expected failure.** `test_lossy_alert_ends_within_45_s_of_a_repair_before_any_viewer_retries`.
+**Resolved** in 0.4.0 by [exporting the evidence](../alert-evidence.md).

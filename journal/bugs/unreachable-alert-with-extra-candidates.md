@@ -1,4 +1,4 @@
-# `BraidcastSeederUnreachable` can fire if viewers have more candidates than the rules assume (open)
+# `BraidcastSeederUnreachable` can fire if viewers have more candidates than the rules assume
 
 Found by reading the viewer's candidate pool for [this fix](alerts-misread-gaps-between-probes.md). The alert fires between two bursts of probes,
 for a healthy seeder that no viewer uses. It takes viewers that joined together.
@@ -10,4 +10,4 @@ No metric of a seeder shows their candidate count.
 **Not fixed.** Without the limit of 60, a firewall would go unreported for half an hour in a pool of 600. Assuming 60 candidates always would delay
 the alert by almost 3 minutes in small pools too.
 
-**Expected failure.** `test_an_unused_seeder_has_no_alert_if_viewers_probe_extra_candidates`.
+**Resolved** in 0.4.0 by [exporting the evidence](../alert-evidence.md).

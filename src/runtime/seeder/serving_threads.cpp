@@ -121,7 +121,7 @@ class ServingThreads::Worker : public ContentSink {
       : host_(loop_, {.socket = socket, .has_receive_queues = true}, config),
         budget_timer_(host_, host_.get_node().server, pool, index) {
     host_.attach_server(host_.get_node().server);
-    accept_browsers(host_, host_.get_node().server, config.server.key, config.server.upload_cap, advertised_endpoint);
+    accept_browsers(host_, host_.get_node().server, config.server.key, advertised_endpoint);
     thread_ = std::thread([this] { loop_.run_until_stopped(); });
   }
   Worker(const Worker&) = delete;
@@ -165,7 +165,7 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
     : NodeDecorator(host), seeder_(seeder), pool_(config.upload_cap, thread_count) {
   NodeDecorator::attach_node(seeder);
   host.attach_server(seeder.get_server());
-  accept_browsers(host, seeder.get_server(), config.key, config.upload_cap, config.advertised_endpoint);
+  accept_browsers(host, seeder.get_server(), config.key, config.advertised_endpoint);
   budget_timer_ = std::make_unique<BudgetTimer>(host, seeder.get_server(), pool_, 0);
 
   socket.local_endpoint = host.get_socket()->get_local_endpoint();

@@ -27,8 +27,7 @@ std::string make_server_name(const Endpoint& advertised_endpoint, const Endpoint
   return format_endpoint(local_endpoint) + (has_address(local_endpoint) ? "" : " " + host_name);
 }
 
-void accept_browsers(NodeHost& host, Server& server, const SeederKey& key, DataRate upload_cap,
-                     const Endpoint& advertised_endpoint) {
+void accept_browsers(NodeHost& host, Server& server, const SeederKey& key, const Endpoint& advertised_endpoint) {
   utsname machine{};
   check_system_call(uname(&machine), "uname");
   const WebTransportConfig config{

@@ -12,8 +12,7 @@ struct SeederKey;
 std::string make_server_name(const Endpoint& advertised_endpoint, const Endpoint& local_endpoint,
                              const std::string& host_name);
 // Lets browsers reach `server` on the port of `host`.
-void accept_browsers(NodeHost& host, Server& server, const SeederKey& key, DataRate upload_cap,
-                     const Endpoint& advertised_endpoint);
+void accept_browsers(NodeHost& host, Server& server, const SeederKey& key, const Endpoint& advertised_endpoint);
 // Makes a viewer reach its seeders as a browser does.
 std::unique_ptr<Tunnel> make_client_tunnel(TunnelOutput& output);
 
