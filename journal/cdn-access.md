@@ -33,7 +33,9 @@ make credentials that have already expired. The 401 carries the origin's time.
 
 ## Cost
 
-MEASUREMENT
+One origin answered 23,698 to 24,545 checks a second, with a 99th percentile of 13 ms, and skipped no segment (three runs of `wrk -t1 -c200 -d5` on `/access`;
+real processes on two cores of one machine, with five seeders on loopback). A check holds one of the origin's 256 connections for a round trip to a seeder, so
+distant seeders lower that rate in proportion. The CDN caches each answer for 10 s.
 
 ## Naming the cause on the pages
 

@@ -26,6 +26,13 @@ notices a page whose row count was damaged, and a running server compares hashes
 A running server no longer repairs a damaged file by itself. It cannot tell damage from a restoration that is still being
 copied, and both writing to such a file and renaming it would lose what only the backup has.
 
+It is slightly slower. For 2,000,000 tokens at two seeders (real processes on two cores, three alternating runs each):
+
+| version | `revoke` | a seeder's next start | file |
+| --- | --- | --- | --- |
+| 0.3.0 | 4.8 to 5.2 s | 1.3 to 1.7 s | 37 MB |
+| SQLite | 5.1 to 5.9 s | 1.7 to 1.8 s | 22 MB |
+
 ## Migration
 
 Each start imports the text file and leaves it unchanged. Renaming it after the import would save a read, but then an old
