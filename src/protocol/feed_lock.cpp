@@ -35,7 +35,8 @@ std::optional<FeedLock> update_lock(std::optional<FeedLock> lock, const Commit& 
     return lock;
   if (!near_matches.empty()) return make_lock(Evidence::kTentative, near_matches.back());
 
-  if (matches.empty()) return lock;
+  // After a loop, an early match may be an earlier iteration of a copy that has yet to deliver the segment.
+  if (matches.empty() || (lock && lock->evidence == Evidence::kAmbiguous && matches.back().lag < 0s)) return lock;
   if (covers_window(kDatingTolerance))
     return make_lock(matches.size() == 1 ? Evidence::kDelayed : Evidence::kAmbiguous, matches.back());
   if (lock) return lock;

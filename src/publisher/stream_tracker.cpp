@@ -140,6 +140,12 @@ void StreamTracker::update_live_lock(TimePoint now, Record& record, std::optiona
     result = record.search.search_input(buffer_, config_.digest_key, commit, record.expected_time, silence_end_time);
   result.contradicts_lock = is_contradicted;
   if (!clock_offsets_.contains(commit.descriptor.epoch)) result.min_lag = result.max_lag = 0s;
+  // The input shows a loop's period even if the commits of some iterations are missing.
+  if (const auto& matches = result.matches; matches.size() > 1 && commit.duration >= kCutTolerance) {
+    const Duration period = matches.back().lag - matches[matches.size() - 2].lag;
+    if (period > 2 * kDatingTolerance && period < record.loop_period.value_or(Duration::max()) - kDatingTolerance)
+      loop_period = record.loop_period = period;
+  }
   const std::optional<FeedLock> lock = update_lock(record.lock, commit, result);
   record.lock = loop_period ? restrict_lock_to_loop(lock, record.lock, commit, result, *loop_period) : lock;
   // Only one of the two feeds has left the loop, so they are whole iterations apart.
@@ -265,7 +271,11 @@ bool StreamTracker::is_concurrent(const Commit& commit) const {
 std::optional<Duration> StreamTracker::find_loop_period() const {
   Duration duration{};
   for (auto entry = records_.rbegin(); entry != records_.rend() && duration <= kMaxRepeatAge; ++entry) {
-    if (entry->second.loop_period) return entry->second.loop_period;
+    if (std::optional<Duration> period = entry->second.loop_period) {
+      // After a gap of the stream, the nearest repetition is several iterations away.
+      for (const auto& [segment, record] : records_) period = std::min(*period, record.loop_period.value_or(*period));
+      return period;
+    }
     const Commit& commit = entry->second.commit;
     const auto has_same_head = [&](const Record& each) {
       return &each.commit != &commit && each.commit.head_digest == commit.head_digest;

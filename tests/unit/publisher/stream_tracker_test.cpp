@@ -181,6 +181,19 @@ TEST_F(StreamTrackerTest, CopyThatStaysInALoopWhichTheStreamHasLeftRepeatsNothin
   EXPECT_GE(plan_takeover(commit).offset, 13 * kSegmentSize);
 }
 
+TEST_F(StreamTrackerTest, LoopPeriodIsNotMultipliedByMissingCommits) {
+  Commit commit = join_looped_feed();
+  commit.descriptor.position += 8s;
+  add_commit(commit, 0);
+  EXPECT_EQ(tracker_.find_loop_period(), 4s);
+}
+
+TEST_F(StreamTrackerTest, InputShowsThePeriodOfALoopWithOneKnownCommit) {
+  for (int index = 0; index < 8; ++index) append_segment((index + 2) % 4);
+  add_commit({}, 0);
+  EXPECT_EQ(tracker_.find_loop_period(), 4s);
+}
+
 TEST_F(StreamTrackerTest, MatchDoesNotSpanAGapOfTheInput) {
   const Bytes media = sample::generate_media(kSegmentSize, 1);
   for (const ByteView half : {ByteView(media).first(940), ByteView(media).last(940)}) {

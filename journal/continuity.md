@@ -1,0 +1,87 @@
+# Continuity: prove it, or report a gap
+
+## Problem
+
+Version 0.3.0 took equal bytes or timestamps for the same media. Positions served as identity, order and gap length at once, and no record
+could say "unknown". A restart on a 7 s loop lost 7 s without a report, and each fix for one of two indistinguishable histories broke the other.
+
+The requirements were these. (1) Continuity is proven, or viewers get true bounds. (2) What was exact on a feed that does not loop stays
+exact without options, including a copy up to 12 s late. (3) A late copy repeats nothing. (4) The estimate in `skipped` stays within
+100 ms wherever it was. (5) Only the takeover between a file and a live feed may become a break.
+
+## Design
+
+**Identity and measurement are separate.** A commit names a run and a byte offset, and only those identify bytes. The position remains, as an
+estimate. `position_error` sums the uncertainty of every gap before a segment, so the difference between two commits bounds all that lies
+between them, however many breaks a viewer has missed. Bounds on each break alone would be lost with that break's commits.
+
+**Three pure functions decide.** `update_lock`, with `restrict_lock_to_loop`, says where the input has a run and how well that is known:
+
+| evidence | observation | successor |
+| --- | --- | --- |
+| proven | one match in a covered window of 750 ms or 12 s | same run |
+| tentative | the window is not covered | next byte, new run, gap from 0 to the lag plus 750 ms |
+| delayed | the covered window has no match, and one lies outside | the same, plus 12 s |
+| ambiguous | several lie outside, or the stream loops | after the latest iteration that fits |
+
+`measure_unproven_gap` bounds a break without a lock, and `classify_transition` applies the signed result at each viewer. `StreamTracker` folds
+`update_lock` over the known commits again at each update, because input arrives after the commits that it explains. Only a proof is final.
+
+**The unproven continuation** reconciles requirements 1 to 3. A restart on a copy that is 7 s late and a restart on a 7 s loop deliver the same bytes at
+the same times. Both continue at the next byte under a new run. The digests chain, so no decoder needs a keyframe, and the gap is 0 to 7.75 s.
+
+**Files** need no search: the run's offset is the file's, and one seek and one digest decide. The run of a file that begins a stream derives
+from its fingerprint and the broadcast ID or the previous stream, so publishers without contact agree on it.
+
+**State.** Publishers save their newest confirmed commit, and seeders the final commits of 64 streams. A seeder answers a viewer's stale
+commit with the saved end. A checkpoint expires after 10 minutes unless the broadcast is named: otherwise a rehearsal at noon would remove
+the start of the evening's broadcast.
+
+## Where the first proposal was changed
+
+| proposal | built | reason |
+| --- | --- | --- |
+| Delete timestamps from commits | Kept, for estimates and to suspect a repeat | Arrival times miss requirement 4 by the feeds' offset, and a cold late copy has nothing else. |
+| A broadcast ID replaces the timeline | The timeline stays, and a name is optional | Viewers need streams in order. An unnamed file's run needs no ID. |
+| Run and offset in the descriptor | In the commit | Only playing needs identity, and every manifest repeats the descriptor. |
+| Every unlocked successor omits 750 ms | Not one that is known to have another encoder | The switch cost 2.24 s where one keyframe interval of 2 s is promised. No byte can repeat there. |
+| A live feed does not continue a file | It continues at the next byte, with an unknown gap | That needed no code. |
+
+## What each step gained
+
+Simulated, `bench/search_scenarios.py --ranges continuity`, counting scenarios in which a viewer played media twice. The checker and the
+generator changed between the groups, so only rows of one group compare. The third row also has a checker that excuses more.
+
+| seeds | change | repeats |
+| --- | --- | --- |
+| 1001 to 3500 | locks, checkpoints, a whole segment before an unproven takeover, the end of a loop as a test | 14 |
+| | a loop is remembered across commits with other cuts | 13 |
+| | no new lock on loops of 1.5 s or less; a new keyframe ends a loop | 7 |
+| 30001 to 32000 | the period from all commits and from the input itself | 8 |
+
+On real processes, a restart on a 7 s loop went from 7 s unreported to an error of 1 ms. A standby 2.5 s late on a 4 s loop went from 4 s
+repeated to 8 s omitted and reported exactly.
+
+## What failed
+
+- A flat guard of 12 s for an ambiguous lock was safe, but outlasted a 32 s clip, so the standby published nothing. It now resumes after the latest match that fits.
+- Counting silent input as searched let an earlier copy lock after its end. On a loop it also locked a cut-off standby to an old iteration, so it applies only without a loop.
+- "A commit whose digest is new is outside the loop" is wrong for the short segment that a failure leaves. That replaced an ambiguous lock with one an iteration early.
+- The nearest repetition of a digest is not the period if commits are missing. A doubled period made an earlier iteration pass for the latest.
+- A publisher that had found its feed to be another encoder's began a timeline whose timestamps looked like a late copy, and viewers dropped all of it. It now names the run that it has compared.
+- Joining the stream of a viewer's stale commit before reading the checkpoint made a file count as published. The checkpoint comes first.
+- The code did not shrink. The five matchers had 1,261 lines, and their replacements have about 1,100, plus 130 in `protocol/`. Requirements 2 and 4
+  keep the timestamp comparison in `succession.cpp`, and checkpoints, statuses and epoch states are new. `src/publisher` is larger than before.
+
+## Histories that cannot be told apart
+
+- **A delay of whole iterations.** Both standbys get the same bytes at the same times; `UndeclaredDelayOfOneIterationGivesTheSameCommits` shows equal commits.
+  Signed RTP sequence numbers would separate them.
+- **Numbers after a restart without state, with an earlier clock.** The publisher's state, seeders and clock equal those of a first start.
+- **Numbers in a split.** Each side observes what it would if the other had failed, and then it must publish. A majority rule would stop a match that loses its larger site.
+- **A late segment, and the status after a split.** The same commits are played by one viewer and skipped by another, so the status says "late", or speaks for one side.
+
+## Open
+
+A loop, an undeclared delay and a second fault within one iteration can still repeat media. So can a late copy whose first segment is cut short by a loss, if
+no timestamp relates it to the stream. `kEpochStride` still counts segments.
