@@ -46,11 +46,9 @@ constexpr double kNegligibleLoss = 0.005;
 constexpr double kMinKeptFraction = 0.7;
 
 double compute_stored_fraction(const FetchState& state, const Download& download) {
-  int stored_count = 0;
-  for (const PartDownload& part : download.get_parts()) stored_count += std::popcount(part.get_stored_mask());
   const int packet_count =
       download.has_end() ? download.get_packet_count() : state.subscription.profile.get_mean_packet_count();
-  return static_cast<double>(stored_count) / std::max(packet_count, 1);
+  return static_cast<double>(download.count_stored_packets()) / std::max(packet_count, 1);
 }
 
 // The part of the live delay above kReferenceLiveDelay.

@@ -38,6 +38,7 @@ void Download::supply_part(TimePoint now, const PacketHeader& header) {
 
 void Download::apply_commit(TimePoint now, const Commit& commit) {
   packet_count_ = std::min(compute_packet_count(commit.media_size), kMaxPacketCount);
+  needs_predecessor_ = !commit.flags.starts_with_keyframe;
   has_commit_ = has_end_ = is_end_verified_ = true;
   mark_known(now, (packet_count_ - 1) / kPacketsPerPart);
 }
@@ -48,6 +49,12 @@ bool Download::has_all_parts() const {
          std::all_of(parts_.begin(), parts_.begin() + part_count, [](const PartDownload& part) {
            return (part.supplied & 1) != 0 || part.assembler.get_part() != nullptr;
          });
+}
+
+int Download::count_stored_packets() const {
+  int packet_count = 0;
+  for (const PartDownload& part : parts_) packet_count += std::popcount(part.get_stored_mask());
+  return packet_count;
 }
 
 PacketMask Download::get_missing_packets(int part_index) const {

@@ -60,6 +60,8 @@ class Download {
   void apply_commit(TimePoint now, const Commit& commit);
 
   [[nodiscard]] bool has_commit() const { return has_commit_; }
+  // Whether its commit shows that it cannot be played without the segment before it.
+  [[nodiscard]] bool needs_predecessor() const { return needs_predecessor_; }
   [[nodiscard]] bool has_end() const { return has_end_; }
   [[nodiscard]] bool has_verified_end() const { return is_end_verified_; }
   // The segment's packet count, or kMaxPacketCount while its end is unknown.
@@ -69,6 +71,7 @@ class Download {
     return has_end_ ? get_known_time((packet_count_ - 1) / kPacketsPerPart) : kNever;
   }
   [[nodiscard]] bool has_all_parts() const;
+  [[nodiscard]] int count_stored_packets() const;
   // The packets that are known to exist, and are neither stored nor pending.
   [[nodiscard]] PacketMask get_missing_packets(int part_index) const;
   [[nodiscard]] int get_missing_count() const;
@@ -94,6 +97,7 @@ class Download {
   bool has_end_ = false;
   bool is_end_verified_ = false;
   bool has_commit_ = false;
+  bool needs_predecessor_ = false;
 };
 
 // In ascending order of segment number.

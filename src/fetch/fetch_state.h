@@ -14,8 +14,10 @@ struct FetchState : NetworkState {
   [[nodiscard]] bool can_defer_start(TimePoint time) const {
     return time < subscription.latest_start_time && link.may_have_shallow_queue();
   }
+  // The packets of `job` that are presumed to be in the home link's queue at `now`.
+  [[nodiscard]] int count_queued_packets(TimePoint now, const Path& path, const PendingJob& job) const;
   // Updates the estimates that follow whole segments, when a viewer has played or skipped `download`.
-  void record_outcome(TimePoint now, const Download& download);
+  void record_outcome(const Download& download);
 
   Subscription subscription;
 };

@@ -60,6 +60,10 @@ TimePoint JobMonitor::compute_due_time(const Path& path, const PendingJob& job, 
 }
 
 TimePoint JobMonitor::compute_timeout(const Path& path, const PendingJob& job, const Download& download) const {
+  return state_.is_queued_on_link(path, job) ? job.deadline : compute_overdue_time(path, job, download);
+}
+
+TimePoint JobMonitor::compute_overdue_time(const Path& path, const PendingJob& job, const Download& download) const {
   if (job.sent_report_time != kNever) {
     return job.sent_report_time + (job.received == job.packets ? 0ms : kReorderingWindow);
   }
@@ -133,7 +137,8 @@ bool JobMonitor::try_finish_job(TimePoint now, Path& path, PendingJob& job, Down
   job.received &= job.packets;
   if (job.packets == 0) return true;
   if (now < compute_timeout(path, job, *download)) return false;
-  if (download->get_known_time(job.part_index) == kNever || job.spans_pause) return true;
+  if (download->get_known_time(job.part_index) == kNever || job.spans_pause || state_.is_queued_on_link(path, job))
+    return true;
   path.get_reputation().record_job_end(job);
 
   const TimePoint due_time = compute_due_time(path, job, *download);
@@ -141,6 +146,7 @@ bool JobMonitor::try_finish_job(TimePoint now, Path& path, PendingJob& job, Down
     Duration lateness = job.first_arrival_time - due_time;
     if (path.is_near_capacity())
       lateness = std::min(lateness, kMaxSchedulingDelay + 2 * path.get_estimates().get_queue_delay());
+    if (state_.link.is_buffering()) lateness -= job.queue_delay.value_or(lateness);
     path.get_estimates().add_lateness(lateness);
     recent_lateness_ = {lateness, recent_lateness_[0]};
   }

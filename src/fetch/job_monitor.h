@@ -32,6 +32,8 @@ class JobMonitor {
 
   [[nodiscard]] const FetchState& get_state() const { return state_; }
   [[nodiscard]] Duration get_expected_rtt(const Path& path) const { return std::min(path.get_rtt(), state_.max_rtt); }
+  // When the packets of `job` that have not arrived are overdue.
+  [[nodiscard]] TimePoint compute_overdue_time(const Path& path, const PendingJob& job, const Download& download) const;
   // Until when a job that was due at `expected_time` may wait in the queue of a sender near its capacity.
   [[nodiscard]] TimePoint compute_queue_timeout(const Path& path, const PendingJob& job, TimePoint expected_time) const;
 

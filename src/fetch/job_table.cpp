@@ -73,6 +73,17 @@ void JobTable::release_jobs(Path& path) {
   path.cancel_jobs([](const PendingJob&) { return true; });
 }
 
+void JobTable::release_unanswered_jobs(TimePoint now, Path& path) {
+  path.cancel_jobs([&](const PendingJob& job) {
+    // The later jobs of a lost request need not wait for their own timeouts.
+    if (!path.is_suspected() && !path.get_liveness().is_in_lost_request(job)) return false;
+    if (job.send_time < now && state_.is_queued_on_link(path, job)) return false;
+    if (path.is_suspected()) refund_void_job(state_, path, job);
+    has_ended_jobs_ = true;
+    return true;
+  });
+}
+
 void JobTable::cancel_parts(SegmentNumber segment, int first_part_index) {
   for (auto& path : paths_) {
     path->cancel_jobs([&](const PendingJob& job) {
@@ -109,14 +120,9 @@ void JobTable::finish_jobs(TimePoint now, JobMonitor& monitor) {
       has_ended_jobs_ = true;
     if (path->is_suspected() && std::ranges::count(state_.senders, path.get()) > 0)
       output_.emit_event(ReassignedEvent{path->get_endpoint()});
-    if (path->is_suspected() || path->get_reputation().is_corrupt() || path->is_lagging() ||
-        path->get_usable_rate() <= DataRate{})
+    if (path->get_reputation().is_corrupt() || path->is_lagging() || path->get_usable_rate() <= DataRate{})
       release_jobs(*path);
-    // The later jobs of a lost request need not wait for their own timeouts.
-    if (!path->get_liveness().has_lost_request()) continue;
-    const std::size_t job_count = path->get_jobs().size();
-    path->cancel_jobs([&](const PendingJob& job) { return path->get_liveness().is_in_lost_request(job); });
-    has_ended_jobs_ = has_ended_jobs_ || path->get_jobs().size() < job_count;
+    if (path->is_suspected() || path->get_liveness().has_lost_request()) release_unanswered_jobs(now, *path);
   }
   if (std::exchange(has_ended_jobs_, false)) update_pending_packets(now);
   BRAIDCAST_ASSERT(std::ranges::all_of(

@@ -38,6 +38,7 @@ class JobTable {
 
  private:
   Path& get_path(const Path& path);
+  void release_unanswered_jobs(TimePoint now, Path& path);
   void update_pending_packets(TimePoint now);
 
   const FetchState& state_;

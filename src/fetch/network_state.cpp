@@ -14,6 +14,7 @@ constexpr Duration kMaxExcessMargin = 150ms;
 constexpr double kPriorPacketCount = 150;
 // Allows for jitter and for the time that the answer takes to cross the home link.
 constexpr Duration kAnswerMargin = 20ms;
+constexpr Duration kMaxEntryDelay = 250ms;  // Of a job that waits for its part, beyond the prediction.
 
 // The upper median. Requires a path.
 template <typename Projection>
@@ -92,6 +93,15 @@ int NetworkState::compute_round_count(TimePoint now, TimePoint deadline) const {
 
 bool NetworkState::is_pool_saturated() const {
   return 2 * std::ranges::count_if(senders, &Path::is_saturated) >= std::max<std::ptrdiff_t>(std::ssize(senders), 1);
+}
+
+bool NetworkState::is_queued_on_link(const Path& path, const PendingJob& job) const {
+  return link.is_buffering() && job.part_index != kCommitPartIndex && job.sent_report_time == kNever &&
+         link.get_queue().may_hold(path.predict_entry_time(job) + kMaxEntryDelay);
+}
+
+bool NetworkState::is_answer_queued(const Path& path) const {
+  return link.is_buffering() && link.get_queue().may_hold(path.get_unanswered_time() + path.get_rtt());
 }
 
 double NetworkState::estimate_loss(const Path& path) const {

@@ -22,6 +22,11 @@ struct NetworkState {
   [[nodiscard]] int compute_round_count(TimePoint now, TimePoint deadline) const;
   // Whether at least half of the senders are saturated, so that the pool is, and extra requests only add to that.
   [[nodiscard]] bool is_pool_saturated() const;
+  // Whether the rest of `job` is presumed to wait in the home link's queue, however overdue it is. On a buffering link,
+  // only a datagram that has overtaken a job shows its loss.
+  [[nodiscard]] bool is_queued_on_link(const Path& path, const PendingJob& job) const;
+  // The same for the answer that `path` owes.
+  [[nodiscard]] bool is_answer_queued(const Path& path) const;
   // The loss ratio of `path`, shrunk toward that of the home link as far as the samples allow.
   [[nodiscard]] double estimate_loss(const Path& path) const;
 

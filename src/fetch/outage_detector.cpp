@@ -50,7 +50,8 @@ TimePoint OutageDetector::check_senders(TimePoint now, const FetchState& state, 
   for (auto& path : paths) {
     if (path->is_suspected()) continue;
     const TimePoint answer_time = std::min(path->get_unanswered_time(), now) + path->get_rtt() + state.pool_delay;
-    if (receive_time > answer_time + kPollTimeout) path->get_liveness().mark_suspected();
+    if (receive_time > answer_time + kPollTimeout && !state.is_answer_queued(*path))
+      path->get_liveness().mark_suspected();
     if (now < poll_time) continue;
     if (path->get_unanswered_time() == kNever) path->get_liveness().schedule_poll();
     const TimePoint timeout =

@@ -10,6 +10,7 @@ PacketReceiver::Result PacketReceiver::receive_packet(TimePoint now, Path& path,
   const std::optional<PacketHeader> header = parse_packet_header(datagram.payload);
   if (!header || path.get_reputation().is_corrupt()) return result;
   PendingJob* job = path.record_packet(now, *header);
+  result.job = job;
   ++counts_.received;
   last_packet_time_ = now;
   // The Status that ends the burst may be lost.

@@ -13,9 +13,10 @@ struct PacketCounts {
 // Credits each media packet to its job, verifies it and stores it in its download.
 class PacketReceiver {
  public:
-  // The pointers are valid until the downloads change.
+  // The pointers are valid until the downloads or the jobs change.
   struct Result {
     TimePoint timeout = kNever;          // When the jobs must next be looked at because of this packet.
+    const PendingJob* job = nullptr;     // Set if one was waiting for the packet.
     const Manifest* manifest = nullptr;  // Set if the packet is a verified manifest.
     const PartPointer* part = nullptr;   // Set if the packet completes a part.
   };

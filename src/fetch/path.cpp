@@ -128,6 +128,16 @@ bool Path::receive_status(TimePoint now, ByteView payload) {
   return true;
 }
 
+// On a slow link, every burst that measures the base delay may have met a queue, but the handshake has not.
+Duration Path::compute_status_delay(TimePoint now) const {
+  const Duration delay =
+      estimates_.compute_queue_delay(static_cast<std::uint32_t>(now.time_since_epoch().count()) - status_.send_time_us);
+  const Duration rtt = now - find_answered_request_time().value_or(now) - status_.request_age;
+  // The wait in the socket of a paused process does not count.
+  return std::min(std::max(delay, rtt - estimates_.get_base_rtt() - estimates_.get_request_queue_delay()),
+                  now - resume_time_);
+}
+
 std::optional<TimePoint> Path::find_answered_request_time() const {
   return connection_ ? connection_->find_request_time(status_.request_sequence) : std::nullopt;
 }

@@ -140,6 +140,12 @@ class Path {
   bool receive_status(TimePoint now, ByteView payload);
   void receive_challenge(TimePoint now, ByteView payload);
   void receive_reset(ByteView payload);
+  // How long the newest Status has waited in queues, if it arrives at `now`.
+  [[nodiscard]] Duration compute_status_delay(TimePoint now) const;
+  // When the first packet of `job` enters the home link's queue, at the earliest.
+  [[nodiscard]] TimePoint predict_entry_time(const PendingJob& job) const {
+    return job.send_time + estimates_.get_base_rtt();
+  }
   // When the request that the newest Status answers was sent.
   [[nodiscard]] std::optional<TimePoint> find_answered_request_time() const;
 

@@ -37,6 +37,11 @@ void PathEstimates::add_rtt(Duration rtt) {
   has_rtt_ = true;
 }
 
+void PathEstimates::discard_queue_delay(Duration max_delay) {
+  rtt_ = std::min(rtt_, base_rtt_ + max_delay);
+  raise_base_delays(0us, 0us);
+}
+
 void PathEstimates::add_lateness(Duration lateness) {
   peak_lateness_ = std::max(scale_duration(peak_lateness_, kLatenessDecay), std::min(lateness, kMaxLateness));
 }

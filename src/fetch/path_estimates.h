@@ -34,6 +34,9 @@ struct RouteChange {
 class PathEstimates {
  public:
   void add_rtt(Duration rtt);
+  // For a delay that is the home link's own queue: it is no longer route, and adds at most `max_delay` to the round
+  // trip.
+  void discard_queue_delay(Duration max_delay);
   // `lateness` is how long after its due time a burst began to arrive.
   void add_lateness(Duration lateness);
   // For a sender that gets no bursts to be measured on.
@@ -42,7 +45,11 @@ class PathEstimates {
   void add_spurious_timeout(TimePoint now);
   // Returns the queueing delay. `one_way_delay_us` includes the unknown offset between the clocks, modulo 2^32.
   Duration add_one_way_delay(TimePoint now, std::uint32_t one_way_delay_us);
-  // The same for a request.
+  // Returns the same without taking a sample.
+  [[nodiscard]] Duration compute_queue_delay(std::uint32_t one_way_delay_us) const {
+    return downlink_delay_.compute_excess(one_way_delay_us);
+  }
+  // Takes the sample of a request.
   void add_request_delay(TimePoint now, std::uint32_t delay_us);
   // The queueing delay of the last measured request, and the longest of any.
   [[nodiscard]] Duration get_request_queue_delay() const { return request_queue_delay_; }

@@ -56,7 +56,8 @@ bool can_take_report(TimePoint now, const Path& path) {
 
 ViewerFetcher::ViewerFetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver& observer)
     : Fetcher(config, output, observer, kViewerPollIntervals),
-      scheduler_(state_, get_job_table(), Random(derive_random_seed(config.entropy, "phase")).draw_fraction()) {}
+      scheduler_(state_, get_job_table(), Random(derive_random_seed(config.entropy, "phase")).draw_fraction()),
+      start_monitor_(output) {}
 
 void ViewerFetcher::schedule_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time) {
   if (Download* download = find_download(state_.subscription.downloads, segment)) {
@@ -74,7 +75,8 @@ void ViewerFetcher::schedule_segment(TimePoint now, SegmentNumber segment, TimeP
 
 void ViewerFetcher::remove_segment(TimePoint now, SegmentNumber segment) {
   if (const Download* download = find_segment(segment)) {
-    state_.record_outcome(now, *download);
+    start_monitor_.record_outcome(state_, *download);
+    state_.record_outcome(*download);
     state_.subscription.backlog_cutoff.record_outcome(now, state_, *download);
   }
   Fetcher::remove_segment(now, segment);
@@ -138,6 +140,7 @@ void ViewerFetcher::report_segment(bool is_played) {
 
 void ViewerFetcher::apply_status(TimePoint now, Path& path) {
   const Status& status = path.get_status();
+  state_.link.add_status(now, path);
   if (!receive_edge(now, status)) path.get_reputation().add_corrupt_packet(now);
   if (!status.omits_edge)
     path.set_lagging(is_behind(now, status.edge.segment, path.get_rtt()) || now >= compute_lag_time(state_, path));
@@ -178,6 +181,7 @@ void ViewerFetcher::update_jobs(TimePoint now) {
   is_playing_ = is_playing_ || has_granted_stream(state_);
   schedule_timeout(outage_detector_.check_senders(now, state_, state_.paths));
   get_job_table().finish_jobs(now, job_monitor_);
+  schedule_timeout(job_monitor_.probe_link_queue(now, state_.paths));
   update_senders();
   state_.subscription.backlog_cutoff.update_cutoff(now, state_, get_last_packet_time());
   if (!has_ample_spare_capacity(state_)) job_monitor_.record_shortage(now);

@@ -5,6 +5,7 @@
 #include "fetch/fetcher.h"
 #include "fetch/outage_detector.h"
 #include "fetch/schedule/request_scheduler.h"
+#include "fetch/start_monitor.h"
 #include "fetch/viewer_job_monitor.h"
 
 namespace braidcast {
@@ -69,6 +70,7 @@ class ViewerFetcher final : public Fetcher {
   OutageDetector outage_detector_;
   ViewerJobMonitor job_monitor_{state_, state_.link};
   RequestScheduler scheduler_;
+  StartMonitor start_monitor_;
   ClientReport unsent_report_;
   TimePoint epoch_time_ = kDistantPast;
   TimePoint uplink_idle_time_ = kDistantPast;

@@ -21,7 +21,36 @@ constexpr Duration kShortageWindow = 1s;
 // While no sender is heard, none would serve a job sooner than the one that has it.
 constexpr Duration kPoolStallTimeout = 1200ms;
 
+// The sender of an overdue job may have failed, so another one is polled too.
+void poll_two_senders(Path& path, Paths& paths) {
+  const auto get_priority = [&](const auto& other) {
+    return std::pair(other.get() != &path, other->get_last_receive_time());
+  };
+  for (Path* polled : {&path, std::ranges::max_element(paths, {}, get_priority)->get()}) {
+    if (polled->get_unanswered_time() == kNever) polled->get_liveness().schedule_poll();
+  }
+}
+
 }  // namespace
+
+TimePoint ViewerJobMonitor::probe_link_queue(TimePoint now, Paths& paths) const {
+  if (!link_.is_buffering()) return kNever;
+  TimePoint next_time = kNever;
+  for (auto& path : paths) {
+    const TimePoint silence_time = link_.get_queue().get_arrival_time() + path->get_estimates().get_timeout_margin();
+    for (const PendingJob& job : path->get_jobs()) {
+      if (!get_state().is_queued_on_link(*path, job)) continue;
+      const Download& download = *find_download(get_state().subscription.downloads, job.segment);
+      const TimePoint poll_time = std::max(compute_overdue_time(*path, job, download), silence_time);
+      if (now < poll_time) {
+        next_time = std::min(next_time, poll_time);
+      } else {
+        poll_two_senders(*path, paths);
+      }
+    }
+  }
+  return next_time;
+}
 
 TimePoint ViewerJobMonitor::compute_min_timeout(const Path& path, const PendingJob& job,
                                                 TimePoint expected_time) const {

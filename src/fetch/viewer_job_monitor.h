@@ -14,6 +14,9 @@ class ViewerJobMonitor final : public JobMonitor {
   [[nodiscard]] bool is_cancelable(TimePoint now, const Path& path, const PendingJob& job) const override {
     return job.send_time + path.get_backlog() > now;
   }
+  // Polls if a job that is presumed to be queued on the link is overdue. The answer overtakes the job if that is lost.
+  // Returns when to call again.
+  TimePoint probe_link_queue(TimePoint now, Paths& paths) const;
 
  private:
   [[nodiscard]] TimePoint compute_min_timeout(const Path& path, const PendingJob& job,

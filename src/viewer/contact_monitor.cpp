@@ -28,6 +28,7 @@ void ContactMonitor::record_receipts(TimePoint now) {
 }
 
 bool ContactMonitor::is_silent(const Path& path) const {
+  if (state_.is_answer_queued(path)) return false;
   return contact_time_ - path.get_unanswered_time() > path.get_rtt() + kPollTimeout + compute_pool_delay(state_.paths);
 }
 
@@ -45,6 +46,7 @@ bool ContactMonitor::is_pool_resuming(TimePoint now) const {
 }
 
 bool ContactMonitor::is_dead(const Path& path) const {
+  if (state_.is_answer_queued(path)) return false;
   const TimePoint silence_start_time = std::max(path.get_unanswered_time(), contact_start_time_);
   return contact_time_ - silence_start_time > 2 * path.get_rtt() + kContactTimeout + compute_pool_delay(state_.paths);
 }

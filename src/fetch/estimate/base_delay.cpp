@@ -35,6 +35,11 @@ Duration BaseDelay::add_sample(TimePoint now, std::uint32_t delay_us) {
   return excess;
 }
 
+Duration BaseDelay::compute_excess(std::uint32_t delay_us) const {
+  if (!delay_us_) return 0us;
+  return std::max(Duration{static_cast<std::int32_t>(delay_us - *delay_us_)}, 0us);
+}
+
 void BaseDelay::restart_window(Duration increase) {
   if (delay_us_) *delay_us_ += increase.count();
   if (increase > 0us) sample_count_ = 0;

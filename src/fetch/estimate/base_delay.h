@@ -31,6 +31,8 @@ class BaseDelay {
   void restart_window(Duration increase);
 
   [[nodiscard]] std::optional<std::uint32_t> get_delay_us() const { return delay_us_; }
+  // The excess of `delay_us` over the base delay, or 0 while that is unknown.
+  [[nodiscard]] Duration compute_excess(std::uint32_t delay_us) const;
   [[nodiscard]] const Window& get_window() const { return window_; }
 
  private:

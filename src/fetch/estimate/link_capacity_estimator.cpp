@@ -29,6 +29,11 @@ void LinkCapacityEstimator::add_sample(TimePoint now, DataRate arrival_rate) {
   capacity_ = DataRate{is_consistent_ ? sorted_samples[count / 2] : upper_quartile};
 }
 
+void LinkCapacityEstimator::restart_estimate(TimePoint now, DataRate capacity) {
+  *this = {};
+  while (!capacity_) add_sample(now, capacity);
+}
+
 void LinkCapacityEstimator::renew_estimate(TimePoint now) {
   if (now - sample_time_ <= kSampleLifetime) sample_time_ = now;
 }

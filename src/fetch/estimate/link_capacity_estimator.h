@@ -13,6 +13,8 @@ inline constexpr double kLinkUtilization = 0.96;  // The part of a measured capa
 class LinkCapacityEstimator {
  public:
   void add_sample(TimePoint now, DataRate arrival_rate);
+  // Replaces all samples.
+  void restart_estimate(TimePoint now, DataRate capacity);
   // Reports traffic that yields no samples. An estimate expires only so that an idle viewer tries again.
   void renew_estimate(TimePoint now);
   [[nodiscard]] std::optional<DataRate> get_capacity(TimePoint now) const;

@@ -19,6 +19,7 @@ constexpr double kMinSaturatedRateFactor = 1.1;
 constexpr int kPolicedIntervalCount = 5;
 // Bursts for this long after a new limit were planned under the old one.
 constexpr Duration kPlanningHorizon = 200ms;
+constexpr Duration kNegligibleJitter = 5ms;  // With less, one burst's arrival rate is a capacity.
 constexpr Duration kIdleDuration = 1s;
 
 constexpr Duration kMaxTurnInterval = 1s;  // Another path may show a change of the route this much earlier.
@@ -38,7 +39,10 @@ constexpr double kSplittingCapFactor = 6;
 constexpr Duration kSplitBurstDuration = 6ms;  // Of its cap: the longest burst that PacedOutput sends.
 constexpr double kHeavyLossErrorCount = 4.5;   // In standard errors of independent loss.
 constexpr double kMaxOverflowRunLoss = 0.6;
-constexpr Duration kRecoveryWindow = 5s;  // Segments that are due this soon after a limit has ended began under it.
+
+// On a buffering link, a window limits the queue, so the pacing rate may be high enough to show a recovery.
+constexpr double kDrainPacingGain = 1.25;
+constexpr Duration kMaxBufferingDelay = 200ms;  // A longer delay is over by the time that the window admits a request.
 
 }  // namespace
 
@@ -73,8 +77,12 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
   const bool is_policer_shared = is_policed() && link_rate_ > stream_rate_ * kMinSaturatedRateFactor;
   const Duration jitter = path.get_estimates().get_request_jitter();
   if (is_limited() &&
-      recovery_detector_.add_burst(now, sample, {stream_rate_, get_random_loss(), jitter, is_policer_shared}))
-    clear_limits(now);
+      recovery_detector_.add_burst(now, sample, {stream_rate_, get_random_loss(), jitter, is_policer_shared})) {
+    clear_limits();
+    // Trains measure nothing, so the backlog would otherwise be fetched at little more than the stream's rate.
+    if (sample.arrival_rate > stream_rate_ * 2 && sample.arrival_rate < kUnlimitedRate && jitter < kNegligibleJitter)
+      capacity_.restart_estimate(now, *sample.arrival_rate);
+  }
   // A probe may overflow a short queue that paced packets pass.
   if (sample.is_probe) return;
   activity_time_ = now;
@@ -133,14 +141,12 @@ void LinkModel::measure_link(TimePoint now, const Path& path, const BurstSample&
 
 bool LinkModel::is_limited() const {
   return features_.has_recovery_probes &&
-         (detector_.is_contended() || link_rate_ < stream_rate_ * kMinSaturatedRateFactor);
+         (detector_.is_contended() || (!is_buffering() && link_rate_ < stream_rate_ * kMinSaturatedRateFactor));
 }
 
-void LinkModel::clear_limits(TimePoint now) {
-  recovery_time_ = now;
+void LinkModel::clear_limits() {
   detector_.clear_contention();
   overflow_limiter_.remove_limit();
-  breaker_.remove_limit();
   capacity_ = {};
   burst_sizer_.clear_overflow();
   link_loss_.clear_packets();
@@ -188,14 +194,27 @@ void LinkModel::finish_interval(TimePoint now) {
   link_loss_.clear_packets();
 }
 
-void LinkModel::add_segment(TimePoint now, bool is_complete, Duration lateness) {
-  if (!is_complete && (now - recovery_time_ < kRecoveryWindow || now - activity_time_ >= 2 * kIdleDuration)) return;
-  breaker_.add_segment(now, is_complete, std::max(detector_.get_queue_delay(), lateness / 4), stream_rate_);
+void LinkModel::add_status(TimePoint now, const Path& path) {
+  if (features_.has_link_limits) queue_.add_status(now, path.get_id(), path.compute_status_delay(now));
+  // The Status of a split job does not show when its packets entered the queue.
+  const bool splits_bursts = path.get_upload_cap() < stream_rate_ * kSplittingCapFactor;
+  if (has_shallow_queue() || get_loss() > kMaxRandomLoss || splits_bursts) queue_.clear_buffering();
+}
+
+void LinkModel::follow_drain_rate(Paths& paths) {
+  link_rate_ = queue_.get_drain_rate() / (1 - get_random_loss());
+  pacing_rate_ = expected_rate_ =
+      std::clamp(link_rate_ * kDrainPacingGain, stream_rate_, stream_rate_ * kMaxPacingFactor);
+  is_starting_ = false;
+  for (auto& path : paths) {
+    path->get_estimates().discard_queue_delay(kMaxBufferingDelay);
+    path->get_bottleneck_detector() = {};
+  }
 }
 
 void LinkModel::update_link_rate(TimePoint now) {
   if (!features_.has_link_limits) return;
-  const DataRate limit = std::min(breaker_.get_rate(), overflow_limiter_.get_rate(now, stream_rate_));
+  const DataRate limit = overflow_limiter_.get_rate(now, stream_rate_);
   const std::optional<DataRate> capacity = capacity_.get_capacity(now);
   const bool is_exact = capacity && capacity_.is_consistent() && *capacity < kUnlimitedRate / 2;
   link_rate_ = std::min(limit, capacity.value_or(kUnlimitedRate) * kLinkUtilization);
@@ -230,7 +249,6 @@ void LinkModel::relax_idle_limits(TimePoint now, Paths& paths) {
   if (now - std::max(activity_time_, relaxation_time_) < kIdleDuration) return;
   relaxation_time_ = now;
   detector_.add_idle_period(kIdleDuration);
-  breaker_.add_idle_second();
   controller_->add_idle_period(now, kIdleDuration, paths);
 }
 
@@ -244,7 +262,7 @@ CongestionEvidence LinkModel::get_evidence() const {
                                      : kLong};
 }
 
-void LinkModel::detect_path_bottlenecks(TimePoint now, Paths& paths) {
+void LinkModel::detect_path_bottlenecks(Paths& paths) {
   int slow_path_count = 0;
   for (auto& path : paths) {
     PathBottleneckDetector& detector = path->get_bottleneck_detector();
@@ -254,7 +272,7 @@ void LinkModel::detect_path_bottlenecks(TimePoint now, Paths& paths) {
       slow_path_count += detector.get_rate() < stream_rate_ / 2 ? 1 : 0;
     } else if (has_slow_paths_ || capacity_.get_median_rate() < get_demand() * PacingRate::kMinRateFactor) {
       // The model is that of the slow paths.
-      clear_limits(now);
+      clear_limits();
       burst_sizer_ = {};
       pacing_search_ = {};
     }
@@ -315,7 +333,7 @@ void LinkModel::apply_route_changes(Paths& paths) {
 void LinkModel::update_rates(TimePoint now, Paths& paths, DataRate stream_rate) {
   stream_rate_ = stream_rate;
   if (features_.has_link_limits) relax_idle_limits(now, paths);
-  detect_path_bottlenecks(now, paths);
+  detect_path_bottlenecks(paths);
   max_common_loss_ = 1;
   for (auto& path : paths) {
     // Senders take turns, so an overflow of the home link hits them unequally.
@@ -327,7 +345,7 @@ void LinkModel::update_rates(TimePoint now, Paths& paths, DataRate stream_rate) 
   update_uplink_loss(now, paths);
   update_common_delay(paths);
   apply_route_changes(paths);
-  update_link_rate(now);
+  is_buffering() ? follow_drain_rate(paths) : update_link_rate(now);
   BRAIDCAST_ASSERT(pacing_rate_ > DataRate{} && pacing_rate_ <= expected_rate_);
   const CongestionEvidence evidence = get_evidence();
   for (auto& path : paths) path->set_allowed_rate(controller_->compute_path_rate(*path, paths, evidence));

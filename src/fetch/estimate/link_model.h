@@ -1,8 +1,8 @@
 #pragma once
 
 #include "fetch/estimate/burst_sizer.h"
-#include "fetch/estimate/circuit_breaker.h"
 #include "fetch/estimate/congestion_detector.h"
+#include "fetch/estimate/downlink_queue.h"
 #include "fetch/estimate/link_capacity_estimator.h"
 #include "fetch/estimate/link_recovery_detector.h"
 #include "fetch/estimate/overflow_limiter.h"
@@ -24,10 +24,17 @@ class LinkModel {
       : controller_(create_rate_controller(algorithm, random_seed)) {}
 
   void add_burst(TimePoint now, Path& path, const BurstSample& sample);
-  // Reports whether a fetched segment arrived in time. `lateness` is how long its senders usually delay a burst.
-  void add_segment(TimePoint now, bool is_complete, Duration lateness);
+  // `job` is null for a packet that has none.
+  void add_packet(TimePoint now, const Path& path, const PendingJob* job) {
+    queue_.add_packet(now, path.get_id(), job != nullptr ? path.predict_entry_time(*job) : kDistantPast);
+  }
+  // For the newest Status of `path`.
+  void add_status(TimePoint now, const Path& path);
   void update_rates(TimePoint now, Paths& paths, DataRate stream_rate);
 
+  [[nodiscard]] const DownlinkQueue& get_queue() const { return queue_; }
+  // While this holds, the queue's drain rate is the only estimate of the link's rate.
+  [[nodiscard]] bool is_buffering() const { return queue_.is_buffering(); }
   // The loss ratio over all paths. It errs high while there are few samples.
   [[nodiscard]] double get_loss() const { return link_loss_.get_loss(0.05, 20); }
   // The loss ratio of packets that directly follow a lost one, if loss clearly comes in runs; otherwise that of all.
@@ -36,8 +43,8 @@ class LinkModel {
   }
   // Whether other flows or the home link itself hold the viewer near or below the stream's rate.
   [[nodiscard]] bool is_limited() const;
-  // Whether the link seems too slow for the stream. The latest bursts show that before the capacity does.
-  [[nodiscard]] bool is_slow() const { return has_slow_paths_ || link_rate_ < get_demand(); }
+  // Whether the link or the present paths seem too slow for the stream, and only another sender can show which.
+  [[nodiscard]] bool is_slow() const { return !is_buffering() && (has_slow_paths_ || link_rate_ < get_demand()); }
   // When the route of a path last became longer, or kDistantPast.
   [[nodiscard]] TimePoint get_route_change_time() const { return route_change_time_; }
   // What the home link carries when no other flow uses it, as far as that is known.
@@ -71,12 +78,13 @@ class LinkModel {
   [[nodiscard]] bool is_bucket_empty() const;
   [[nodiscard]] bool has_policer_loss() const { return is_policed() && detector_.has_unexplained_loss(); }
   void detect_policer_contention(TimePoint now);
-  void clear_limits(TimePoint now);
+  void clear_limits();
   void measure_link(TimePoint now, const Path& path, const BurstSample& sample);
-  void detect_path_bottlenecks(TimePoint now, Paths& paths);
+  void detect_path_bottlenecks(Paths& paths);
   void update_uplink_loss(TimePoint now, Paths& paths);
   void update_common_delay(const Paths& paths);
   void apply_route_changes(Paths& paths);
+  void follow_drain_rate(Paths& paths);
   void update_link_rate(TimePoint now);
   void relax_idle_limits(TimePoint now, Paths& paths);
   [[nodiscard]] CongestionEvidence get_evidence() const;
@@ -89,7 +97,7 @@ class LinkModel {
   CongestionDetector detector_;
   LinkRecoveryDetector recovery_detector_;
   OverflowLimiter overflow_limiter_;
-  CircuitBreaker breaker_;
+  DownlinkQueue queue_;
   DataRate stream_rate_;
   DataRate link_rate_ = kUnlimitedRate;
   DataRate pacing_rate_ = DataRate::from_mbps(100);
@@ -101,7 +109,6 @@ class LinkModel {
   TimePoint evidence_time_ = kDistantPast;  // Earlier bursts were planned under limits that have fallen since.
   TimePoint activity_time_ = kDistantPast;
   TimePoint relaxation_time_ = kDistantPast;
-  TimePoint recovery_time_ = kDistantPast;
   TimePoint route_change_time_ = kDistantPast;
   double max_common_loss_ = 1;  // That of the cleanest path. More loss on others is their senders'.
   bool is_starting_ = true;     // No part has measured the link yet.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fetch/estimate/circuit_breaker.h"
+#include "fetch/estimate/tfrc.h"
 
 namespace braidcast {
 

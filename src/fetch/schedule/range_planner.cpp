@@ -20,6 +20,18 @@ constexpr Duration kPhaseSpread = 125ms;     // The time between two full bursts
 constexpr Duration kMaxPartWait = 180ms;     // For one more part, so that a burst is full.
 // With more loss, most turns carry repairs, so a standing job would save no request.
 constexpr double kMaxStandingJobLoss = 0.002;
+// Of a buffering link's time. What is queued cannot be recalled if the link fades further.
+constexpr Duration kLinkWindow = 70ms;
+
+bool is_link_window_full(TimePoint now, const FetchState& state) {
+  if (!state.link.is_buffering()) return false;
+  int packet_count = 0;
+  for (const auto& path : state.paths) {
+    for (const PendingJob& job : path->get_jobs()) packet_count += state.count_queued_packets(now, *path, job);
+  }
+  return kMaxIpPacketSize * packet_count > state.link.get_link_rate() * kLinkWindow ||
+         state.link.get_queue().has_expired_backlog(now);
+}
 
 }  // namespace
 
@@ -29,6 +41,7 @@ TimePoint RangePlanner::request_ranges(const SchedulingPass& pass) {
     const TimePoint release_time = start.segment->predict_part_time(start.part_index) + compute_lag(*start.segment);
     const TimePoint send_time = bursts_.find_send_time(std::max(pass.now, release_time));
     if (send_time > pass.now + lead) return send_time - lead;
+    if (is_link_window_full(pass.now, state_)) return pass.now + kRetryInterval;
     const Turn turn = rotation_.select_turn(state_, pass.senders, send_time);
     if (turn.sender == nullptr) return kNever;
     if (turn.start_time > pass.now + lead) return turn.start_time - lead;

@@ -24,6 +24,9 @@ constexpr double kMaxReserveFraction = 0.55;
 // A new viewer's rate is still uncertain, so it counts on only this much of its surplus over the stream's.
 constexpr double kCertainSurplusFraction = 0.6;
 constexpr Duration kMinStartupReserve = 600ms;
+// Of a slow link's rate: what an old segment may need to be begun, and what is added as a segment completes.
+constexpr double kInitialRateFraction = 0.85;
+constexpr double kProgressRateFraction = 0.1;
 
 // The packets of known parts in jobs that are not due yet, or that wait in a sender's queue.
 int count_unsent_packets(TimePoint now, const FetchState& state, const Download& download) {
@@ -173,12 +176,81 @@ class FeasibilityTest {
   SegmentNumber omitted_segment_;
 };
 
+// Whether a new viewer has let a whole segment pass for a better moment to start, and none has come.
+bool is_start_overdue(TimePoint now, const FetchState& state) {
+  const Subscription& subscription = state.subscription;
+  return !subscription.has_played && subscription.has_skipped_last && now > subscription.latest_start_time &&
+         state.pool_delay == 0ms && std::ranges::none_of(subscription.downloads, &Download::has_all_parts);
+}
+
+// The packets of other segments that are in the home link's queue, ahead of any new request.
+int count_other_queued_packets(TimePoint now, const FetchState& state, const Download& download) {
+  int packet_count = 0;
+  for (const auto& path : state.paths) {
+    for (const PendingJob& job : path->get_jobs()) {
+      if (job.segment != download.get_segment()) packet_count += state.count_queued_packets(now, *path, job);
+    }
+  }
+  return packet_count;
+}
+
+// The link's rate from which `forecast` is worth having the link to itself.
+DataRate compute_required_rate(TimePoint now, const FetchState& state, const SegmentForecast& forecast) {
+  const int missing_count = forecast.count_missing_packets();
+  if (missing_count == 0) return {};
+  const double missing_fraction = static_cast<double>(missing_count) / forecast.likely_count;
+  const Duration rtt = state.senders.front()->get_estimates().get_base_rtt();
+  const Duration reserve = rtt + scale_duration(rtt + kRepairMargin, count_repair_rounds(state.link.get_loss()));
+  const Duration time_left = forecast.download->deadline - now;
+  const Duration duration = std::max(time_left - scale_duration(reserve, missing_fraction), time_left / 4 + 1us);
+  const int stored_count = forecast.download->count_stored_packets();
+  // On a link that stays slow, a newer segment is as good as an old one that barely fits.
+  const bool needs_margin = !(state.link.is_buffering() && state.subscription.has_played) &&
+                            stored_count < BurstSizer::kInitialBurstSize &&
+                            now > forecast.end_time - state.subscription.profile.get_segment_duration() / 2;
+  const int packet_count = std::max(forecast.likely_count - stored_count, missing_count) +
+                           count_other_queued_packets(now, state, *forecast.download);
+  return kMaxIpPacketSize * packet_count / duration /
+         (needs_margin ? kInitialRateFraction : 1 + kProgressRateFraction * (1 - missing_fraction));
+}
+
+bool has_predecessor(const FetchState& state, const Download& download, const SegmentForecasts& selection) {
+  const Download* previous = find_download(state.subscription.downloads, download.get_segment() - 1);
+  if (previous == nullptr) return state.subscription.has_played && !state.subscription.has_skipped_last;
+  return previous->has_all_parts() || (!selection.empty() && selection.back().download == previous);
+}
+
+// The selection if the home link is the limit. Each segment is judged as if it were the next, because the rate will
+// have changed by its turn. With `is_rate_uncertain`, the link never idles: it gets the segment that needs the least.
+SegmentForecasts select_by_link_rate(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts,
+                                     bool is_rate_uncertain) {
+  DataRate rate = state.link.is_buffering() ? state.link.get_queue().get_drain_rate() : compute_max_fetch_rate(state);
+  if (is_rate_uncertain) {
+    DataRate min_rate = kUnlimitedRate;
+    for (const SegmentForecast& forecast : forecasts) {
+      if (forecast.predict_part_time(1) < now && !forecast.download->needs_predecessor())
+        min_rate = std::min(min_rate, compute_required_rate(now, state, forecast));
+    }
+    rate = std::max(rate, min_rate);
+  }
+  SegmentForecasts selection;
+  for (const SegmentForecast& forecast : forecasts) {
+    if (compute_required_rate(now, state, forecast) <= rate &&
+        (!forecast.download->needs_predecessor() || has_predecessor(state, *forecast.download, selection)))
+      selection.push_back(forecast);
+  }
+  return selection;
+}
+
 }  // namespace
 
 SegmentForecasts select_segments(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts) {
   if (!state.policy.whole_skips || forecasts.empty()) return forecasts;
   BRAIDCAST_ASSERT(std::ranges::is_sorted(forecasts, {},
                                           [](const SegmentForecast& forecast) { return forecast.download->deadline; }));
+  const bool is_rate_uncertain = state.link.is_buffering() || is_start_overdue(now, state);
+  if ((is_rate_uncertain || state.link.get_link_rate() < compute_wire_rate(state)) && has_ample_spare_capacity(state))
+    return select_by_link_rate(now, state, forecasts, is_rate_uncertain);
   FeasibilityTest test(now, state);
   SegmentForecasts selection;
   for (const SegmentForecast& forecast : forecasts) {

@@ -1,5 +1,6 @@
 // Downlinks whose capacity follows a trace.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/support/simulation_fixture.h"
 #include "testbed/scenario/trace_files.h"
@@ -26,6 +27,33 @@ TEST(TracedLinkTest, ViewersResumeAfterAnOutageLongerThanTheSeedersWindow) {
   EXPECT_NEAR(ideal_count, 420, 5);
   EXPECT_GE(report.total.skipped_segments, ideal_count);
   EXPECT_LE(report.total.skipped_segments, ideal_count + 30);
+}
+
+// Returns the skips on a repeating trace on which the ideal receiver has none.
+std::int64_t count_avoidable_skips(const char* trace) {
+  const Report report = simulate_trace(trace, 55);
+  EXPECT_EQ(report.diagnostics.at("traces/home/ideal_skips"), 0) << trace;
+  EXPECT_LT(report.total.overhead_ratio, 0.12) << trace;
+  return report.total.skipped_segments;
+}
+
+TEST(TracedLinkTest, FadeThatTheLiveDelayAbsorbsCostsNoSegment) {
+  EXPECT_EQ(count_avoidable_skips("0 20\n11 3\n17 20"), 0);
+}
+
+// Expected failure: duplicates and the answers to polls take a part of the link until the viewer has seen its queue.
+TEST(KnownIssueTest, DeepFadeCanCostASegmentThatTheLinkCouldCarry) {
+  const std::int64_t skipped_count =
+      count_avoidable_skips("0 20\n10 1\n13 20") + count_avoidable_skips("0 30\n9 0\n10 2\n11 4\n13 6\n15 30");
+  EXPECT_LE(skipped_count, 15);  // Of 1,100.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
+}
+
+TEST(TracedLinkTest, LongFadeCostsFarFewerSegmentsThanFetchingInOrder) {
+  const Report report = simulate_trace("0 20\n8 2.5\n14 3.5\n18 2\n26 3\n34 20\n50 20", 40);
+  EXPECT_LT(
+      report.total.skipped_segments,
+      (report.diagnostics.at("traces/home/ideal_skips") + report.diagnostics.at("traces/home/in_order_skips")) / 2);
 }
 
 }  // namespace

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "fetch/path.h"
+
+namespace braidcast {
+
+// Follows the first-in, first-out queue that all paths share on the home link. A datagram's entry time is when it would
+// have arrived without that queue. See journal/fading-links.md.
+class DownlinkQueue {
+ public:
+  // `min_entry_time` is a lower bound.
+  void add_packet(TimePoint now, PathId path, TimePoint min_entry_time);
+  // A Status ends a burst. `queue_delay` follows from its sender's timestamp.
+  void add_status(TimePoint now, PathId path, Duration queue_delay);
+  // For a link that has turned out to drop what it cannot carry.
+  void clear_buffering() { long_delay_time_ = kDistantPast; }
+
+  // Whether the viewer's own bursts have recently queued for long, as they do when a link with a deep queue fades. A
+  // queue of other flows does not count: a viewer that kept it short would starve.
+  [[nodiscard]] bool is_buffering() const;
+  // Whether no datagram that entered after `entry_time` has arrived.
+  [[nodiscard]] bool may_hold(TimePoint entry_time) const;
+  // Whether the link is still delivering an old backlog for which no job waits.
+  [[nodiscard]] bool has_expired_backlog(TimePoint now) const;
+  [[nodiscard]] TimePoint get_arrival_time() const { return arrival_time_; }
+  // The rate of the media while the queue is not empty.
+  [[nodiscard]] DataRate get_drain_rate() const;
+
+ private:
+  // The packets since the last Status.
+  struct Burst {
+    int packet_count = 0;
+    PathId path = 0;         // 0 if they are of several paths.
+    Duration leading_gap{};  // Before the first of them.
+  };
+
+  void classify_delay(TimePoint now, PathId path, TimePoint entry_time);
+  void finish_busy_period(TimePoint now, TimePoint entry_time);
+
+  Burst burst_;
+  TimePoint arrival_time_ = kDistantPast;  // Of the last datagram.
+  TimePoint head_time_ = kDistantPast;     // The latest entry time of any datagram that has arrived.
+  TimePoint status_time_ = kDistantPast;
+  TimePoint status_entry_time_ = kDistantPast;
+  bool has_job_ = true;  // The last packet had one.
+
+  TimePoint long_delay_time_ = kDistantPast;
+  double own_delay_ratio_ = 0.5;  // Of the latest long delays, those that the viewer's own bursts explain.
+
+  TimePoint period_end_time_ = kDistantPast;  // Of the last busy period.
+  int period_packet_count_ = 0;               // Since then.
+  // Exponentially weighted sums over the busy periods.
+  double drained_packet_count_ = 0;
+  double busy_seconds_ = 0;
+};
+
+}  // namespace braidcast
