@@ -11,6 +11,7 @@ from pathlib import Path
 
 from harness.environment import REPOSITORY_DIRECTORY
 from search.brief_generator import BriefScenarioGenerator
+from search.catalog_generator import CatalogScenarioGenerator
 from search.continuity_generator import ContinuityScenarioGenerator, add_feed_draws
 from search.fade_generator import FadeGenerator
 from search.generator import ScenarioGenerator
@@ -26,7 +27,7 @@ from search.takeover_generator import TakeoverScenarioGenerator
 GENERATORS = {"hostile": ScenarioGenerator, "brief": BriefScenarioGenerator, "takeover": TakeoverScenarioGenerator,
               "mass": MassFailureGenerator, "small": SmallSeederGenerator, "tight": TightRestorationGenerator,
               "repeated": RepeatedFailureGenerator, "split": SplitScenarioGenerator, "links": LinkChangeGenerator,
-              "fades": FadeGenerator, "streams": StreamsScenarioGenerator,
+              "fades": FadeGenerator, "streams": StreamsScenarioGenerator, "catalog": CatalogScenarioGenerator,
               "continuity": ContinuityScenarioGenerator, "sites": SiteScenarioGenerator}
 
 
@@ -65,7 +66,8 @@ def main() -> int:
                         help="the whole scenario format, the specified ranges with a standby and finite CPUs, "
                         "one takeover, one of four kinds of failure of most of the pool, "
                         "a split network with a second failure, links that change, several streams, links that fade, "
-                        "failures of sites, or failures of publishers on looping feeds and late copies")
+                        "failures of sites, restarts and takeovers of many streams in sites, "
+                        "or failures of publishers on looping feeds and late copies")
     parser.add_argument("--vary-feeds", action="store_true",
                         help="also draw loops, still pictures, stalls, encoder restarts and late copies")
     parser.add_argument("--policy", help="fetch policy of every viewer")
