@@ -155,3 +155,20 @@ The cost to a seeder was not measurable: see [dishonest-seeders.md](dishonest-se
 
 Viewers have no part in the trains. Their loss reports can lower the rate below half only if a train was lost within
 10 s, so a quarter of the connections reaches 50% instead of 10% on a link that loses nothing.
+
+## One mechanism instead of three
+
+Trains, loss trials and the publisher's delivery counts all estimate a server's uplink. They now share one message, `UplinkProbe`, and one responder with one budget.
+`DeliveryCount` and `DeliveryCounter` are gone. The three estimators remain, because each attempt to drop one failed. Simulated, unless a row says otherwise:
+
+| attempt | result |
+| --- | --- |
+| Seeders without trains | 5 of 6 `OverstatedCapTest` cases fail, with up to 32% of skips. |
+| The publisher without delivery counts | 6 of the 13 uplink cases of `SlowNodeTest` fail. |
+| The publisher with the seeders' `UplinkProber` instead | 4 of 23 `SlowNodeTest` cases fail; behind a deep queue, viewers miss 23 segments instead of at most 3. One expected failure passes, because trains know the rate before the feeds are late. |
+| The same on real processes, behind `tc tbf rate 15mbit burst 256k`, without a standby | The viewer plays 4 of 22 segments, against 22 with delivery counts. One run each. A token bucket passes any train, and six seeders give too few loss reports. |
+| Seeders without loss trials, on links of 300 Mbit/s with caps of 1,000 | 3.0% of their packets are dropped instead of 2.8%, in 40 s, without a skip. `herding` at a scale of 0.25 drops nothing either way. |
+| Seeders with delivery counts | Not tried. They need padding above the link's rate for 350 ms, which would cost every viewer packets. |
+
+The loss trials gain least in these runs. They stay because nothing else lets a seeder find a token bucket, which the simulator's server links cannot model.
+That model should come before any decision to delete them.

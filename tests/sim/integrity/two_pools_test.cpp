@@ -81,6 +81,8 @@ TEST_F(TwoPoolsTest, ViewerWithBothPoolsInItsBootstrapListStaysWithOne) {
   advance_time(5s);
   start_pool(kPoolB, 'b');
   expect_separate_streams();
+  kill_node(kPoolA);
+  advance_time(15s);
   EXPECT_THAT(get_observations(300).played_labels, MatchesRegex("a{20,}"));
 }
 
