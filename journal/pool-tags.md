@@ -28,4 +28,4 @@ as a new viewer would.
 
 ## Tests
 
-With a constant tag, the five `TwoPoolsTest` cases that move a seeder fail, and so does `NamedStreamTest.CatalogDoesNotFollowASeederIntoAnotherPool`.
+With a constant tag, the six `TwoPoolsTest` cases with two pools fail, and so does `NamedStreamTest.CatalogDoesNotFollowASeederIntoAnotherPool`.

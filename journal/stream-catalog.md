@@ -35,7 +35,7 @@ Real processes on two cores of a busy virtual machine: four seeders, 25 publishe
 `schedstat`, the seeders took 0.42, 0.41, 0.38 and 0.45% of a core per stream, and one had 395 MiB. All four were fed, so this excludes copies between seeders.
 It is one run. No function had over 5% of the profile, apart from the kernel's task switch.
 
-Simulated: `bench/search_scenarios.py --ranges streams --count 60` has no violation, and skips 0 of 89,152 viewer-segments.
+Simulated: `bench/search_scenarios.py --ranges catalog --count 60` has no violation, and skips 0 of 89,152 viewer-segments.
 
 `match_day` with 50 streams, caps of 300 Mbit/s and 340 viewers has no violation, but one viewer waited 14.8 s after its switch, which counts as 9 skips of 17,345.
 The viewers took 60% of the remaining caps. Copies for the fourth seeder of each site take another 18%, all at the same three gateways, which is the likely cause.

@@ -163,8 +163,8 @@ struct HeartbeatReply {
   CorruptionFlags corruption_flags;  // Empty with `epoch_record`, whose room they take.
   ProcessId process_id = 0;
   bool is_uplink_limited = false;                // Its link carries no more feeds than `fed_count`.
-  MediaTimestamp standby_end_timestamp = 0;      // Only with kEndOfInputFlag in `standby_id`.
   bool is_gateway = false;                       // The seeder may fetch from other sites.
+  MediaTimestamp standby_end_timestamp = 0;      // Only with kEndOfInputFlag in `standby_id`.
   std::optional<SegmentNumber> missed_timeline;  // Asks for a Notice with each final commit from this timeline on.
 
   bool operator==(const HeartbeatReply&) const = default;

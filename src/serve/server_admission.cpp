@@ -108,7 +108,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   if (denial && std::holds_alternative<MessageKey>(result)) result = *denial;
   if (const auto* reason = std::get_if<Refusal::Reason>(&result)) return refuse_hello(now, datagram, *hello, *reason);
 
-  const ServerContent& content = *stream_content;
+  const ServerContent& content = *streams_[streams_.find_index(stream).value()].content;
   statistics_.viewer_hello_count += is_viewer ? 1 : 0;
   statistics_.cyclic_probe_count += hello->probe_cycle_size > 0 ? 1 : 0;
   statistics_.probe_cycle_size_sum += hello->probe_cycle_size;

@@ -67,16 +67,15 @@ void add_stream_metrics(const std::vector<ReplicaStatistics>& streams, MonitorSn
   snapshot.add_metric("seeder_streams", streams.size(), "Streams that it carries");
   const auto add_series = [&](const char* name, auto field, const char* description) {
     for (const ReplicaStatistics& stream : streams) {
-      if (!stream.stream_name.empty())
-        snapshot.add_metric(name, stream.*field, description).labels = {{"stream", stream.stream_name}};
+      Metric& metric = snapshot.add_metric(name, stream.*field, description);
+      if (!stream.stream_name.empty()) metric.labels = {{"stream", stream.stream_name}};
     }
   };
   add_series("seeder_stream_registered", &ReplicaStatistics::is_registered,
-             "1 if a publisher of the named stream accepts its heartbeats");
-  add_series("seeder_stream_accepting", &ReplicaStatistics::is_accepting,
-             "1 if it accepts viewers of the named stream");
+             "1 if a publisher of the stream accepts its heartbeats");
+  add_series("seeder_stream_accepting", &ReplicaStatistics::is_accepting, "1 if it accepts viewers of the stream");
   add_series("seeder_stream_stored_segments", &ReplicaStatistics::stored_segment_count,
-             "Verified segments in the window of the named stream");
+             "Verified segments in the window of the stream");
 }
 
 std::string describe_problem(const PublisherStatistics& statistics) {

@@ -33,9 +33,9 @@ INSTANTIATE_TEST_SUITE_P(
                     ScaledScenario{"match_200k", 0.0006, 105}, ScaledScenario{"mid_segment_death", 0.15, 60},
                     ScaledScenario{"overload", 0.1, 100}, ScaledScenario{"queue_depths", 0.2, 60},
                     ScaledScenario{"repair_storm", 0.12, 105}, ScaledScenario{"shared_bottleneck", 0.25, 90},
-                    ScaledScenario{"small_caps", 1, 70}, ScaledScenario{"startup", 0.1, 20},
-                    ScaledScenario{"wifi_outages", 0.2, 66}, ScaledScenario{"wireless", 0.2, 60},
-                    ScaledScenario{"worst_link", 0.2, 60}),
+                    ScaledScenario{"sites", 0.3, 15}, ScaledScenario{"small_caps", 1, 70},
+                    ScaledScenario{"startup", 0.1, 20}, ScaledScenario{"wifi_outages", 0.2, 66},
+                    ScaledScenario{"wireless", 0.2, 60}, ScaledScenario{"worst_link", 0.2, 60}),
     testing::PrintToStringParamName());
 
 TEST(ScenarioFileTest, EveryFileLoads) {
