@@ -26,7 +26,8 @@ In a pool of over 128, most registrations last 1.75 s, and a standby replaced ea
 feed only at its next heartbeat. A feed now starts only with a heartbeat, or for a voter. A much better slow seeder first becomes a voter, by a heartbeat.
 
 With 150 seeders, of which the 50 near ones fail with the publisher, that change alone took the first commit from 1,261 to 747 ms, the skips from 104 to 15 of 34,608, and the `recovery`
-violations from 19 to 0. With all other changes, 11 skips remain, whose cause is not known. `SiteTest.StandbyOfALargePoolFeedsNoFailedSeeder` takes 2,039 ms without the rule.
+violations from 19 to 0. With all other changes, four seeds still skip 5 to 18, against 0 to 3 with 126 seeders, although the first commits are about as fast.
+In the one that was examined, viewers beyond 160 ms missed the segment that was open at the failure. The cause is not known. `SiteTest.StandbyOfALargePoolFeedsNoFailedSeeder` takes 2,039 ms without the rule.
 The same case on real processes needs four idle cores, and was not repeated.
 
 ## What it costs
