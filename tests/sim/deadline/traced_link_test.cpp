@@ -49,6 +49,14 @@ TEST(KnownIssueTest, DeepFadeCanCostASegmentThatTheLinkCouldCarry) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
 }
 
+// A viewer that took this queue for its own would yield the link to the download, and skip about 11%.
+TEST(TracedLinkTest, DeepQueueOfADownloadIsNoFade) {
+  const Report report = run_simulation(World(parse_scenario(R"(duration_s = 60
+      seeders = [{name = "edge", count = 8, upload_cap_mbps = 400}]
+      viewers = [{name = "home", count = 60, downlink_mbps = 6, queue_ms = [300, 1000], tcp_flows = 1, rtt_ms = 50}])")));
+  EXPECT_LT(report.total.skip_ratio, 0.085);
+}
+
 TEST(TracedLinkTest, LongFadeCostsFarFewerSegmentsThanFetchingInOrder) {
   const Report report = simulate_trace("0 20\n8 2.5\n14 3.5\n18 2\n26 3\n34 20\n50 20", 40);
   EXPECT_LT(
