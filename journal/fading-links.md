@@ -93,6 +93,8 @@ sets the capacity: 995 skips against 1,074 in 18 runs of `PacedLinkTest.LimitsEn
 ## Not done
 
 [performance.md](../docs/performance.md#measured-links) has the held-out results. They meet the in-order receiver, but not half of its distance to the ideal, nor 1e-4 where the ideal skips none.
+Before the change, the held-out half had 822 skips, 89 of them where the ideal has none, and 8.2% of overhead against 6.8% now. On its sample of 39 windows, an independent
+emulator with TUN devices and real processes skipped 90, `lab` 94 and `sim` 99.
 
 - There are still two estimators. `DownlinkQueue` replaces `LinkCapacityEstimator`, `PacingRate`, `OverflowLimiter` and `PathBottleneckDetector` only while the link is buffering, and there are more constants than before.
   Its drain rate should work behind short queues too: in one run the median stayed at 29 Mbit/s for 4 s on a link of 1.5. It would need a correction for jitter and for split bursts.
