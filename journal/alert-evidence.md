@@ -17,6 +17,7 @@ before a seeder that no browser has ever used raises no alert.
 While no viewer uses a seeder, and its probes to other seeders pass, its metrics are equal with and without the fault. Ending the alert early had
 failed before, because a seeder that still lost packets then had no alert. So the condition stays as it was, and the age of the last
 report selects its name: `BraidcastSeederLinkLossy` with evidence from the last 30 s, and otherwise `BraidcastSeederAvoided`, which is true in both histories.
+In one run on real processes, with 8%, 15% and 30% loss at one of six seeders, the loss alert ended 16 to 21 s after the repair, and the other by 31 s.
 
 ## A `nice` process inflated the load
 
