@@ -118,7 +118,10 @@ Transition classify_within_timeline(const Commit& played, const Commit& candidat
                            candidate_error.max_deficit + played_error.max_excess, candidate_error.unbounded_count});
   if (played_error.unbounded_count > 0) gap.min_duration = -kCutTolerance;
   const Transition by_clocks = classify_by_clocks(played, candidate, ingest_step);
-  if (distance < 0s || (gap.min_duration < 0s && !by_clocks.is_playable())) return {Kind::kPossibleRepeat};
+  // The publisher of a branch has weighed the clocks already, and may know that its own delay is wrong.
+  const bool is_ordered = by_clocks.is_playable() && (!is_descendant || error.max_excess <= kDatingTolerance ||
+                                                      (played.end_timestamp != 0 && candidate.end_timestamp != 0));
+  if (distance < 0s || (gap.min_duration < 0s && !is_ordered)) return {Kind::kPossibleRepeat};
   // A successor that could not date its predecessor leaves the maximum to the viewer's clock.
   if (!gap.max_duration && ingest_step && played.file_fingerprint == 0 && candidate.file_fingerprint == 0)
     gap.max_duration =

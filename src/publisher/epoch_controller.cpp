@@ -285,9 +285,17 @@ void EpochController::raise_epoch(SegmentNumber epoch) {
   save_number(epoch);
 }
 
-void EpochController::restore_checkpoint(StreamTime stream_time) {
+void EpochController::restore_checkpoint(TimePoint now, StreamTime stream_time, bool is_file) {
   if (!config_.checkpoint || registry_.get_live_count() < kMinHolderCount) return;
+  // A recorder that has restarted too lacks the last live delay, which a file can publish again.
+  const bool can_rewind = is_file && !config_.checkpoint->flags.is_end_of_stream;
+  if (can_rewind && highest_epoch_ == 0 && config_.saved_epoch != 0 &&
+      now - contact_start_time_ < kEpochReportDelay - 2 * kLearningDelay)
+    return;
   const Commit commit = std::exchange(config_.checkpoint, std::nullopt).value();
+  if (can_rewind && newest_commit_ && newest_commit_->run == commit.run &&
+      commit.descriptor.position - newest_commit_->get_end_position() <= config_.live_delay)
+    return;
   const bool is_abandoned =
       !commit.flags.is_end_of_stream && stream_time - commit.descriptor.ingest_time > kMaxResumeDelay;
   if (is_abandoned && (commit.broadcast_id == 0 || commit.broadcast_id != config_.broadcast_id)) return;

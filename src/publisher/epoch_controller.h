@@ -86,7 +86,7 @@ class EpochController {
   // Learns from the signed records in `heartbeat`. Returns whether they ended the own epoch.
   bool observe_heartbeat(TimePoint now, const Heartbeat& heartbeat);
   // Takes the checkpoint for the newest commit, if the pool has no active publisher and no later one.
-  void restore_checkpoint(StreamTime stream_time);
+  void restore_checkpoint(TimePoint now, StreamTime stream_time, bool is_file);
   // Returns the record of an own epoch that began. Call it periodically while there is none.
   std::optional<EpochRecord> update_state(TimePoint now, StreamTime stream_time, const InputState& input,
                                           bool has_sufficient_uplink);

@@ -313,7 +313,7 @@ void Publisher::update_epoch(TimePoint now) {
     if (input_config_.file || (input_config_.is_input_finite && !is_ready()))
       sequencer_.get_tracker().join_stream(epoch_controller_.get_highest_epoch(), has_started_before_newest_commit());
   };
-  epoch_controller_.restore_checkpoint(read_clock(now).time);
+  epoch_controller_.restore_checkpoint(now, read_clock(now).time, is_input_file());
   const std::optional<Duration> commit_clock_offset = epoch_controller_.estimate_commit_clock_offset();
   if (const auto& commit = epoch_controller_.get_newest_commit()) {
     sequencer_.get_tracker().add_commit(*commit);

@@ -238,7 +238,8 @@ const StreamTracker::Record* StreamTracker::find_anchor(SegmentNumber timeline) 
     const auto has_end = [&](const InputSegment& segment) {
       return !segment.gap && segment.position <= end_position && end_position < segment.get_end_position();
     };
-    if (commit.descriptor.timeline == timeline && std::ranges::any_of(buffer_.get_segments(), has_end))
+    if (commit.descriptor.timeline == timeline && !entry->second.search.has_match() &&
+        std::ranges::any_of(buffer_.get_segments(), has_end))
       compared_duration += commit.duration;
   }
   return compared_duration < kMinDivergedDuration ? anchor : nullptr;

@@ -206,6 +206,15 @@ class Planner {
     return segment.input_run_start_time < record_.expected_time - kDatingTolerance;
   }
 
+  // Whether the input has kept one clock from `first` up to the time at which the predecessor's end was due.
+  [[nodiscard]] bool is_continuous_until_predecessor(const InputSegment& first) const {
+    return context_.now >= record_.expected_time + commit_.duration &&
+           std::ranges::none_of(buffer_.get_segments(), [&](const InputSegment& segment) {
+             return segment.offset > first.offset && measure_interval(segment) < 0s && segment.flags.is_discontinuity &&
+                    !segment.gap;
+           });
+  }
+
   // Whether a copy of the feed would have shown by its bytes or its timestamps, so that no byte can repeat. Requires
   // that `step` is not plausible.
   [[nodiscard]] bool is_other_encoder(const InputSegment& segment, std::optional<Duration> step) const {
@@ -224,7 +233,7 @@ class Planner {
     std::optional<Gap> gap = measure_unproven_gap(interval, step, involves_file() ? 0s : kDatingTolerance);
     if (!gap && is_step_plausible(segment)) {
       // An earlier copy has none of the stream's bytes after this timestamp, unless its timestamps recur.
-      if (step < -kCutTolerance || loop_period_) return std::nullopt;
+      if (step < -kCutTolerance || loop_period_ || !is_continuous_until_predecessor(segment)) return std::nullopt;
       const Duration duration = step < kCutTolerance ? 0s : step.value();
       gap = Gap{duration, 0s, duration + kDatingTolerance};
     }

@@ -294,15 +294,14 @@ TEST(SuccessionTest, LogNamesTheReasonOfEachEpoch) {
 }
 
 TEST(SuccessionTest, RestartedRecorderTellsARestartedPoolWhereItsRecordingEnds) {
-  SuccessionPlan plan{
-      .publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms},
-                     {.kind = kFile, .start_time = 9s, .has_saved_epoch = true, .lacks_checkpoint = true}},
-      .duration = 30s,
-      .outage_start_time = 6500ms,
-      .outage_end_time = 9s,
-      .viewer_start_time = 9s};
+  SuccessionPlan plan{.publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms},
+                                     {.kind = kFile, .start_time = 9s, .has_saved_epoch = true}},
+                      .duration = 30s,
+                      .outage_start_time = 6500ms,
+                      .outage_end_time = 9s,
+                      .viewer_start_time = 9s};
   const SuccessionResult new_audience = simulate_succession(plan);
-  EXPECT_EQ(sum_played_duration(new_audience, 0), 12s);
+  EXPECT_EQ(sum_played_duration(new_audience, 0), 6s);
   plan.recorded_commit = new_audience.commits.at(2);
   const SuccessionResult result = simulate_succession(plan);
   EXPECT_EQ(kFrameDuration * result.played_frames.at(0).frame.index, 3s) << result.log;

@@ -209,7 +209,7 @@ class SuccessionNetwork {
                           .broadcast_id = plan.broadcast_id,
                           .saved_epoch = plan.has_saved_epoch ? saved_epoch_ : 0,
                           .save_epoch = [this](SegmentNumber epoch) { saved_epoch_ = epoch; },
-                          .checkpoint = plan.has_saved_epoch && !plan.lacks_checkpoint ? checkpoint_ : std::nullopt,
+                          .checkpoint = plan.has_saved_epoch ? checkpoint_ : std::nullopt,
                           .save_checkpoint = [this](const Commit& commit) { checkpoint_ = commit; }},
           host);
       host.input.emplace(plan, plan_.keyframe_interval);

@@ -31,7 +31,6 @@ struct PublisherPlan {
   Duration link_delay{};  // In each direction.
   bool is_standby = false;
   bool has_saved_epoch = false;     // It shares the state directory of the earlier publishers.
-  bool lacks_checkpoint = false;    // That directory is from version 0.3.0.
   bool is_read_in_batches = false;  // A file's reader completes each unpaced request, then waits for one frame.
   std::optional<Duration> feed_delay;
   BroadcastId broadcast_id = 0;

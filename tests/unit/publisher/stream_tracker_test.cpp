@@ -194,6 +194,23 @@ TEST_F(StreamTrackerTest, InputShowsThePeriodOfALoopWithOneKnownCommit) {
   EXPECT_EQ(tracker_.find_loop_period(), 4s);
 }
 
+// The next run is a later copy's, and this input has a gap at the time of its commits.
+TEST_F(StreamTrackerTest, MatchesWithoutALockAreNoDivergence) {
+  for (int content = 0; content < 4; ++content) append_segment(content);
+  Commit commit = add_commit(add_commit({}, 0), 1);
+  buffer_.add_gap({4s, 4s, 4s}, Junction::kBreak);
+  now_ += 4s;
+  append_segment(8);
+  for (const int content : {2, 3}) {
+    commit = make_commit(commit, sample::generate_media(kSegmentSize, content), 1s);
+    commit.run = 2;
+    commit.descriptor.ingest_time += 3s;
+    tracker_.add_commit(commit);
+  }
+  tracker_.update_locks(now_);
+  EXPECT_EQ(tracker_.compute_input_lead(), 5s);
+}
+
 TEST_F(StreamTrackerTest, MatchDoesNotSpanAGapOfTheInput) {
   const Bytes media = sample::generate_media(kSegmentSize, 1);
   for (const ByteView half : {ByteView(media).first(940), ByteView(media).last(940)}) {
