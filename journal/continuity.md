@@ -70,6 +70,7 @@ repeated to 8 s omitted and reported exactly.
 - The nearest repetition of a digest is not the period if commits are missing. A doubled period made an earlier iteration pass for the latest.
 - A publisher that had found its feed to be another encoder's began a timeline whose timestamps looked like a late copy, and viewers dropped all of it. It now names the run that it has compared.
 - Joining the stream of a viewer's stale commit before reading the checkpoint made a file count as published. The checkpoint comes first.
+- Carrying a loop's rules beyond its end made a takeover just after filler omit 13 s. A new keyframe now ends them.
 - The checkpoint is ahead of a recorder by the live delay, so a recording that used to be whole after a restart of all roles lost 2 s. A recent reported commit now wins.
 - The code did not shrink. The five matchers had 1,261 lines, and their replacements have about 1,100, plus 130 in `protocol/`. Requirements 2 and 4
   keep the timestamp comparison in `succession.cpp`, and checkpoints, statuses and epoch states are new. `src/publisher` is larger than before.

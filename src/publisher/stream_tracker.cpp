@@ -82,6 +82,8 @@ void StreamTracker::update_locks(TimePoint now) {
   std::map<RunId, RunState> runs;
   const Record* previous = nullptr;
   const Record* last_repeat = nullptr;
+  const std::optional<Duration> min_period = find_min_loop_period();
+  TimePoint loop_input_time = kDistantPast;  // When this input last had a segment of a loop.
   SegmentNumber measured_epoch = 0;
   Duration measured_lag{};  // Of the last proven match, which replaces the declared delays within its epoch.
   for (auto& [segment, record] : records_) {
@@ -90,12 +92,13 @@ void StreamTracker::update_locks(TimePoint now) {
     const TimePoint declared_time{commit.descriptor.ingest_time.time_since_epoch() - commit.ingest_delay + feed_delay_ -
                                   (clock != clock_offsets_.end() ? clock->second : config_.clock_offset)};
     record.expected_time = declared_time + (commit.descriptor.epoch == measured_epoch ? measured_lag : 0s);
-    if (record.loop_period) last_repeat = &record;
-    std::optional<Duration> loop_period;
+    if (record.loop_period && min_period) last_repeat = &record;
     // The rest of an iteration has yet to recur.
-    if (last_repeat != nullptr && abs(commit.descriptor.position - last_repeat->commit.descriptor.position) <=
-                                      std::clamp(last_repeat->loop_period.value(), kMaxRepeatAge, kMaxCopyLag))
-      loop_period = last_repeat->loop_period;
+    const bool follows_loop =
+        last_repeat != nullptr && abs(commit.descriptor.position - last_repeat->commit.descriptor.position) <=
+                                      std::clamp(min_period.value(), kMaxRepeatAge, kMaxCopyLag);
+    if (follows_loop && ends_loop(record)) last_repeat = nullptr;
+    const std::optional<Duration> loop_period = follows_loop && last_repeat != nullptr ? min_period : std::nullopt;
     RunState& run = runs[commit.run];
     // Only a proof is final. The input that follows may still change any other lock.
     if (!record.is_proven() && is_concurrent(commit)) {
@@ -105,6 +108,9 @@ void StreamTracker::update_locks(TimePoint now) {
       if (!run.lock && previous != nullptr && previous->lock && !previous->is_locked())
         record.lock = FeedLock{.run = commit.run, .evidence = Evidence::kAmbiguous, .lag = previous->lock->lag};
       config_.file ? update_file_lock(record) : update_live_lock(now, record, loop_period);
+      // Only the stream has left the loop, so this input is whole iterations behind.
+      if (!record.lock && follows_loop && !loop_period && loop_input_time > record.expected_time + kDatingTolerance)
+        record.lock = FeedLock{.run = commit.run, .evidence = Evidence::kAmbiguous, .lag = min_period.value()};
       if (record.is_locked() && old_location && old_location->end_offset == record.get_end_offset()) {
         record.location = old_location;
       } else if (record.is_locked()) {
@@ -115,6 +121,8 @@ void StreamTracker::update_locks(TimePoint now) {
     }
     run.lock = record.lock;
     previous = &record;
+    if (record.loop_period && record.search.has_match())
+      loop_input_time = std::max(loop_input_time, record.search.get_last_match().second + commit.duration);
     if (record.location) run.located_record = &record;
     if (record.is_proven() && commit.media_size > 0) {
       measured_epoch = commit.descriptor.epoch;
@@ -143,13 +151,13 @@ void StreamTracker::update_live_lock(TimePoint now, Record& record, std::optiona
   // The input shows a loop's period even if the commits of some iterations are missing.
   if (const auto& matches = result.matches; matches.size() > 1 && commit.duration >= kCutTolerance) {
     const Duration period = matches.back().lag - matches[matches.size() - 2].lag;
-    if (period > 2 * kDatingTolerance && period < record.loop_period.value_or(Duration::max()) - kDatingTolerance)
+    if (period >= kDatingTolerance && period < record.loop_period.value_or(Duration::max()) - kDatingTolerance)
       loop_period = record.loop_period = period;
   }
   const std::optional<FeedLock> lock = update_lock(record.lock, commit, result);
   record.lock = loop_period ? restrict_lock_to_loop(lock, record.lock, commit, result, *loop_period) : lock;
   // Only one of the two feeds has left the loop, so they are whole iterations apart.
-  if (!record.lock && loop_period && (has_other_bytes || (!result.matches.empty() && !find_loop_period())))
+  if (!record.lock && loop_period && has_other_bytes)
     record.lock = FeedLock{.run = commit.run, .evidence = Evidence::kAmbiguous, .lag = *loop_period};
 }
 
@@ -272,21 +280,27 @@ bool StreamTracker::is_concurrent(const Commit& commit) const {
 std::optional<Duration> StreamTracker::find_loop_period() const {
   Duration duration{};
   for (auto entry = records_.rbegin(); entry != records_.rend() && duration <= kMaxRepeatAge; ++entry) {
-    if (std::optional<Duration> period = entry->second.loop_period) {
-      // After a gap of the stream, the nearest repetition is several iterations away.
-      for (const auto& [segment, record] : records_) period = std::min(*period, record.loop_period.value_or(*period));
-      return period;
-    }
-    const Commit& commit = entry->second.commit;
-    const auto has_same_head = [&](const Record& each) {
-      return &each.commit != &commit && each.commit.head_digest == commit.head_digest;
-    };
-    // A new keyframe ends the loop.
-    if (commit.flags.starts_with_keyframe && commit.media_size >= kHeadSize && find_record(has_same_head) == nullptr)
-      break;
-    duration += commit.duration;
+    if (entry->second.loop_period) return find_min_loop_period();
+    if (ends_loop(entry->second)) break;
+    duration += entry->second.commit.duration;
   }
   return std::nullopt;
+}
+
+std::optional<Duration> StreamTracker::find_min_loop_period() const {
+  std::optional<Duration> period;
+  for (const auto& [segment, record] : records_) {
+    if (record.loop_period) period = std::min(*record.loop_period, period.value_or(Duration::max()));
+  }
+  return period;
+}
+
+bool StreamTracker::ends_loop(const Record& record) const {
+  const auto has_same_head = [&](const Record& each) {
+    return &each != &record && each.commit.head_digest == record.commit.head_digest;
+  };
+  return !record.loop_period && record.commit.flags.starts_with_keyframe && record.commit.media_size >= kHeadSize &&
+         find_record(has_same_head) == nullptr;
 }
 
 }  // namespace braidcast

@@ -94,6 +94,10 @@ class StreamTracker {
   [[nodiscard]] std::optional<SegmentNumber> find_missed_timeline(TimePoint now) const;
 
  private:
+  // After a gap of the stream, a commit's nearest repetition is several iterations away.
+  [[nodiscard]] std::optional<Duration> find_min_loop_period() const;
+  // Whether it begins with a keyframe that no other commit has.
+  [[nodiscard]] bool ends_loop(const Record& record) const;
   void detect_missed_end(TimePoint now);
   void update_live_lock(TimePoint now, Record& record, std::optional<Duration> loop_period);
   void update_file_lock(Record& record);

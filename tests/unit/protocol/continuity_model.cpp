@@ -156,7 +156,9 @@ class ModelStandby {
         result.contradicts_lock = input[index].digest != commit.digest || ends_lock(input[index], lock.value());
       }
       const std::optional<FeedLock> updated_lock = update_lock(lock, commit, result);
-      lock = loop_period_ ? restrict_lock_to_loop(updated_lock, lock, commit, result, *loop_period_) : updated_lock;
+      lock = loop_period_ && mutation_ != kClosestMatch
+                 ? restrict_lock_to_loop(updated_lock, lock, commit, result, *loop_period_)
+                 : updated_lock;
       if (lock && loop_period_ && abs(lock->lag) > kDatingTolerance)
         ambiguous_lock = {.evidence = Evidence::kAmbiguous};
     }

@@ -13,7 +13,7 @@ namespace braidcast {
 // Each weakens one rule, by altering what the real functions get or return.
 enum class ModelMutation : std::uint8_t {
   kNone,
-  kClosestMatch,        // The search reports only the match with the smallest lag.
+  kClosestMatch,        // The match with the smallest lag counts as the only one, also on a loop.
   kPartialWindow,       // It claims to have covered input that it has not.
   kLockSurvivesLoss,    // A hole in the input does not end a lock.
   kNoGuardInterval,     // An unproven successor begins as soon as its clock has passed the stream.

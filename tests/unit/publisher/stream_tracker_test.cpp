@@ -34,6 +34,7 @@ class StreamTrackerTest : public testing::Test {
             .duration = duration,
             .digest = compute_segment_digest(MacKey{}, media),
             .previous_digest = previous.digest,
+            .flags = {.starts_with_keyframe = duration == 1s},
             .run = 1,
             .offset = previous.get_end_offset(),
             .head_digest = compute_head_digest(MacKey{}, media),
@@ -209,6 +210,17 @@ TEST_F(StreamTrackerTest, MatchesWithoutALockAreNoDivergence) {
   }
   tracker_.update_locks(now_);
   EXPECT_EQ(tracker_.compute_input_lead(), 5s);
+}
+
+TEST_F(StreamTrackerTest, FirstSegmentAfterFillerProvesTheLock) {
+  Commit commit;
+  now_ += 3s;
+  for (int index = 0; index < 9; ++index) {
+    if (index >= 3) append_segment(index / 8);
+    commit = add_commit(commit, index / 8);
+  }
+  append_segment(2);
+  EXPECT_EQ(plan_takeover(commit).junction, Junction::kSameRun);
 }
 
 TEST_F(StreamTrackerTest, MatchDoesNotSpanAGapOfTheInput) {
