@@ -53,9 +53,10 @@ I expected the estimator to matter most. The window did: what is queued cannot b
 
 A window on queueing delay starves beside TCP, so it applies only if the queue is the viewer's own. Other flows' packets keep two bursts apart, and the viewer's own
 leave back to back. The first rule also accepted a gap under a quarter of the bursts' spacing. No test noticed, but on 6 Mbit/s beside one TCP flow with a queue of
-0.3 to 1 s, skips rose from 122 to 392 of about 3,500. With only the gap of three packets they are 213, and 176 with buffering switched off, so some of that cost is the
-circuit breaker's removal or the new selection. **That remains a regression.** Beside two flows on 12 to 30 Mbit/s, skips fell from 164 to 134; beside 16 flows they are 865 and 875.
-Doubling the weight of contrary evidence gave 188, but cost 11 skips where the ideal has none.
+0.3 to 1 s, skips rose from 122 to 392 of about 3,500. A gap of at most three packets gave 213. I blamed the rest on the circuit breaker's removal, but that alone gives 118. The new selection had
+planned with the base round trip, although other flows' queue adds a second: with the real one, and a gap of two packets, it is **141, still above 122**. Beside two flows on 12 to 30 Mbit/s,
+skips fell from 164 to 125, and beside 16 flows from 865 to 839.
+Doubling the weight of contrary evidence gave 188 instead of 213, but cost 11 skips where the ideal has none.
 
 Four other cases passed for a buffering link, each found by an existing test: slow paths with their own queues (their bursts interleave), a paused viewer (the wait is
 in its socket), senders that split bursts, and a short queue that `set_link` slows down (it drops).
@@ -71,9 +72,9 @@ viewers also completed segments that they could not decode. Now a slow link has 
 | 3 Mbit/s, which carries 70% | 66% | 69% | 45 s | 5 s |
 | The same, keyframes every 2 s | 32% | 69% | 45 s | 5 s |
 | 2 Mbit/s, a 10 s delay | 8% | 44% | 49 s | 6 s |
-| 3 Mbit/s, a 2 s delay | 15% | 50% | 31 s | 5 s |
-| 3 Mbit/s, 3% loss, 150 ms, 10 ms of jitter | 64% | **57%** | 7 s | 8 s |
-| 3 Mbit/s, a policer | 61% | 60% | 8 s | 6 s |
+| 3 Mbit/s, a 2 s delay | 15% | 48% | 31 s | 7 s |
+| 3 Mbit/s, 3% loss, 150 ms, 10 ms of jitter | 64% | **60%** | 7 s | 9 s |
+| 3 Mbit/s, a policer | 61% | 61% | 8 s | 6 s |
 | 500 kbit/s on 2 Mbit/s, 10% loss, 300 ms, a 2 s delay | 0 | 75% | never | 6 s |
 
 At 1.5 Mbit/s, one viewer in twelve can still take over 40 s. Bursts measure 1.5, but trains, Statuses and probes leave 1.2, so it begins segments that just fail.

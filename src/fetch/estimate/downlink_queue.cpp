@@ -45,7 +45,7 @@ void DownlinkQueue::classify_delay(TimePoint now, PathId path, TimePoint entry_t
   const Duration spacing = entry_time - status_entry_time_;
   if (std::chrono::abs(spacing) <= kEntryTimeError) return;
   const Duration packet_interval = burst_.packet_count >= 4 ? (now - status_time_) / burst_.packet_count : 0ms;
-  const bool is_own = spacing > 0ms && burst_.leading_gap < 3 * packet_interval;
+  const bool is_own = spacing > 0ms && burst_.leading_gap < 2 * packet_interval;
   // Interleaved bursts may have waited in separate queues of their paths.
   if (is_own && path != burst_.path) return;
   own_delay_ratio_ += ((is_own ? 1 : 0) - own_delay_ratio_) * kOwnDelayGain;

@@ -199,7 +199,8 @@ DataRate compute_required_rate(TimePoint now, const FetchState& state, const Seg
   const int missing_count = forecast.count_missing_packets();
   if (missing_count == 0) return {};
   const double missing_fraction = static_cast<double>(missing_count) / forecast.likely_count;
-  const Duration rtt = state.senders.front()->get_estimates().get_base_rtt();
+  // The viewer's own queue counts as packets, and that of other flows as delay.
+  const Duration rtt = state.link.is_buffering() ? state.senders.front()->get_estimates().get_base_rtt() : state.rtt;
   const Duration reserve = rtt + scale_duration(rtt + kRepairMargin, count_repair_rounds(state.link.get_loss()));
   const Duration time_left = forecast.download->deadline - now;
   const Duration duration = std::max(time_left - scale_duration(reserve, missing_fraction), time_left / 4 + 1us);
