@@ -58,6 +58,10 @@ generator changed between the groups, so only rows of one group compare. The thi
 | | a loop is remembered across commits with other cuts | 13 |
 | | no new lock on loops of 1.5 s or less; a new keyframe ends a loop | 7 |
 | 30001 to 32000 | the period from all commits and from the input itself | 8 |
+| 50001 to 52000 | a loop's rules end at a new keyframe; an earlier copy needs a continuous clock | 9 |
+
+The last search also had 3 false bounds, 2 needless gaps and no unreported loss. The rate of repeats did not fall with the last fixes: each
+removed its seeds, and fresh seeds drew other histories.
 
 On real processes, a restart on a 7 s loop went from 7 s unreported to an error of 1 ms. A standby 2.5 s late on a 4 s loop went from 4 s
 repeated to 8 s omitted and reported exactly.
@@ -85,5 +89,7 @@ repeated to 8 s omitted and reported exactly.
 
 ## Open
 
-A loop, an undeclared delay and a second fault within one iteration can still repeat media. So can a late copy whose first segment is cut short by a loss, if
-no timestamp relates it to the stream. `kEpochStride` still counts segments.
+About one scenario in 220 of the search still repeats media. Seven of the last nine have an undeclared delay of over 7 s on a feed without usable
+timestamps: a loop, filler or a still picture. There, a successor or a viewer that has compared no bytes trusts the declared delay. A guard of 12 s
+would end that, and would cost every plain restart on a slate 12 s. Signed RTP sequence numbers would cost nothing. The other two are a
+second of constant filler after two splits, and 233 ms of another encoder's pictures after a stall. `kEpochStride` still counts segments.

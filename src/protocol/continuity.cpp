@@ -85,7 +85,11 @@ Transition classify_by_clocks(const Commit& played, const Commit& candidate, std
   const std::optional<Duration> step =
       is_other_feed ? std::nullopt : compute_timestamp_step(played, candidate.end_timestamp, candidate.duration);
   const Duration interval = compute_interval(played, candidate, *ingest_step);
-  std::optional<Gap> gap = measure_unproven_gap(interval, step);
+  // The sides of a split have never compared their feeds, and those of a loop have no timestamps to show a late copy.
+  const bool is_delay_unknown = !step && !is_other_feed &&
+                                candidate.descriptor.timeline != played.descriptor.timeline &&
+                                !begins_after_segment(played, candidate, ingest_step);
+  std::optional<Gap> gap = measure_unproven_gap(interval, step, is_delay_unknown ? kMaxCopyLag : kDatingTolerance);
   if (!gap) return {Kind::kPossibleRepeat};
   if (candidate.descriptor.timeline != played.descriptor.timeline &&
       begins_after_segment(played, candidate, ingest_step)) {
@@ -121,7 +125,8 @@ Transition classify_within_timeline(const Commit& played, const Commit& candidat
   // The publisher of a branch has weighed the clocks already, and may know that its own delay is wrong.
   const bool is_ordered = by_clocks.is_playable() && (!is_descendant || error.max_excess <= kDatingTolerance ||
                                                       (played.end_timestamp != 0 && candidate.end_timestamp != 0));
-  if (distance < 0s || (gap.min_duration < 0s && !is_ordered)) return {Kind::kPossibleRepeat};
+  if (distance < 0s || (gap.min_duration < 0s && (!is_ordered || played.flags.is_end_of_stream)))
+    return {Kind::kPossibleRepeat};
   // A successor that could not date its predecessor leaves the maximum to the viewer's clock.
   if (!gap.max_duration && ingest_step && played.file_fingerprint == 0 && candidate.file_fingerprint == 0)
     gap.max_duration =

@@ -76,10 +76,10 @@ void Publisher::update_feed_problem() {
   if (!lock || lock->evidence != FeedLock::Evidence::kAmbiguous) return feed_problem_.clear();
   if (!feed_problem_.empty()) return;
   feed_problem_ = fmt::format(
-      "the feed loops, and matches the stream only at other delays than the declared {} ms, such as {} ms; a takeover "
-      "omits up to {} s; expected the path's delay in --feed-delay-ms",
-      sequencer_.get_tracker().get_feed_delay() / 1ms, (sequencer_.get_tracker().get_feed_delay() + lock->lag) / 1ms,
-      2 * kMaxCopyLag / 1s);
+      "the feed loops, and matches the stream only outside its declared delay, such as {} ms {}; a takeover omits up "
+      "to "
+      "{} s; expected each path's delay in its publisher's --feed-delay-ms",
+      abs(lock->lag) / 1ms, lock->lag < 0s ? "earlier" : "later", 2 * kMaxCopyLag / 1s);
   output_.emit_event(LogEvent{LogEvent::Level::kWarning, feed_problem_});
 }
 

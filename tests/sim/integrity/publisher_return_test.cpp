@@ -495,6 +495,9 @@ TEST(PublisherReturnTest, RestartBeforeTheFirstCommitOfAFileIsNoGap) {
   for (Duration kill_time = 1200ms; kill_time < 1600ms; kill_time += 10ms) {
     const SuccessionResult result = simulate_succession(
         {{{.kind = kFile, .start_time = 0s, .kill_time = kill_time}, {.kind = kFile, .start_time = 7s}}, 26s});
+    if (sum_played_duration(result, 0) == 12s) {
+      for (const GapEvent& gap : result.gaps) EXPECT_EQ(gap.min_duration, 0s) << result.log;
+    }
     max_excess = std::max(max_excess, sum_played_duration(result, 0) + result.skipped_duration - 12s);
   }
   EXPECT_LE(max_excess, 2s);
@@ -577,7 +580,7 @@ TEST(PublisherReturnTest, PrimaryWithoutACommitFailsAfterAGapOver30SecondsBefore
   const SuccessionResult result = simulate_succession(plan);
   ASSERT_EQ(sum_published_duration(result), 47s) << result.log;
   ASSERT_TRUE(result.exits.contains(0)) << result.log;
-  EXPECT_NE(result.exits.at(0).outcome, InputOutcome::kComplete);
+  EXPECT_EQ(result.exits.at(0).outcome, InputOutcome::kIncomplete) << result.exits.at(0).error;
 }
 
 TEST(PublisherReturnTest, FileWhoseOnlyCommitReachedNoSeederFailsAfterAGap) {
@@ -589,7 +592,7 @@ TEST(PublisherReturnTest, FileWhoseOnlyCommitReachedNoSeederFailsAfterAGap) {
                                                         {.kind = kPipe, .start_time = 2700ms, .input_duration = 5s}}});
   ASSERT_EQ(sum_played_duration(result, 0), 2s) << result.log;
   ASSERT_TRUE(result.exits.contains(0)) << result.log;
-  EXPECT_NE(result.exits.at(0).outcome, InputOutcome::kComplete);
+  EXPECT_EQ(result.exits.at(0).outcome, InputOutcome::kUnknown) << result.exits.at(0).error;
 }
 
 TEST(PublisherReturnTest, FileThatReturnsAfterTheNextStreamFailsAfterAGap) {
@@ -604,7 +607,7 @@ TEST(PublisherReturnTest, FileThatReturnsAfterTheNextStreamFailsAfterAGap) {
                            40s});
   ASSERT_GT(result.skipped_duration, 1s) << result.log;
   ASSERT_TRUE(result.exits.contains(0)) << result.log;
-  EXPECT_NE(result.exits.at(0).outcome, InputOutcome::kComplete);
+  EXPECT_EQ(result.exits.at(0).outcome, InputOutcome::kUnknown) << result.exits.at(0).error;
 }
 
 // A viewer that is cut off from 3 s to 30 s gets the same records after both streams.

@@ -334,6 +334,27 @@ TEST(SuccessionTest, SeedersReplaceAStaleRecordersCommitWithTheSavedEnd) {
   EXPECT_EQ(sum_played_duration(result, 0), 12s) << result.log;
 }
 
+// The second publisher must continue the file in the first history, and would have to begin it again in the second.
+TEST(SuccessionTest, WithoutAnyStateAnEndedAndAnInterruptedStreamGiveTheSameCommits) {
+  const auto list_later_commits = [](Duration kill_time) {
+    SuccessionPlan plan{.publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = kill_time},
+                                       {.kind = kFile, .start_time = 25s}},
+                        .duration = 40s,
+                        .outage_start_time = 20s,
+                        .outage_end_time = 21s,
+                        .viewer_start_time = 21s,
+                        .do_seeders_keep_state = false};
+    plan.recorded_commit = simulate_succession(plan).commits.at(2);
+    std::vector<Commit> commits = simulate_succession(plan).commits;
+    std::erase_if(commits,
+                  [&](const Commit& each) { return each.descriptor.epoch == plan.recorded_commit->descriptor.epoch; });
+    return commits;
+  };
+  const std::vector<Commit> commits = list_later_commits(6500ms);
+  EXPECT_EQ(commits.size(), 9);
+  EXPECT_EQ(commits, list_later_commits(kNoTime));
+}
+
 TEST(SuccessionTest, FeedThatWaitsForItsComparisonWithARestartedPoolLosesNothing) {
   for (const Duration duration : {5s, 6s, 24s}) {
     const SuccessionResult result = simulate_succession(
@@ -1072,9 +1093,9 @@ SuccessionPlan draw_plan(Random& random, std::string& description) {
   for (PublisherPlan& publisher : plan.publishers) {
     const bool is_first = &publisher == &plan.publishers.front();
     publisher.kind = std::array{kFile, kPipe, kNetwork}.at(random.draw_index(3));
-    // A file does not continue a live feed.
-    if (!is_first && (publisher.kind == kFile) != (plan.publishers[0].kind == kFile))
-      publisher.kind = plan.publishers[0].kind;
+    // A file does not continue a live feed, so only the second of two publishers may be live after a file.
+    const bool is_file_plan = plan.publishers[0].kind == kFile;
+    if (is_file_plan ? plan.publishers.size() > 2 : publisher.kind == kFile) publisher.kind = plan.publishers[0].kind;
     publisher.input_duration = kSourceDuration;
     publisher.lag = random.draw_between(0s, random.draw_bernoulli(0.5) ? 300ms : 6000ms);
     const Duration first_lag = plan.publishers.front().lag;
