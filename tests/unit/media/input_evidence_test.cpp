@@ -1,5 +1,6 @@
 // A proven loss is a gap however short it is, and without one no packet is discarded.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/random.h"
 #include "datagram_feed.h"
@@ -64,6 +65,9 @@ class InputEvidenceTest : public testing::Test {
     const SegmentRecorder recorder = ingest_datagrams(datagrams);
     EXPECT_TRUE(recorder.join_media() == source);
     EXPECT_THAT(recorder.gaps, IsEmpty());
+    EXPECT_THAT(recorder.breaks,
+                testing::Each(testing::Pair(
+                    testing::_, testing::Field(&InputBreak::kind, testing::AnyOfArray(permitted_break_kinds)))));
   }
 
   void expect_exact_delivery_over_rtp() {
@@ -117,6 +121,7 @@ class InputEvidenceTest : public testing::Test {
   Random random{1};
   StreamBuilder builder;
   Datagrams datagrams;
+  std::vector<InputBreak::Kind> permitted_break_kinds;  // In an exact delivery, with an estimate of 0.
   Duration time{};
   Duration clock_offset = 100s;
   Duration frame_interval = 40ms;
@@ -245,6 +250,7 @@ TEST_F(ProvenLossTest, RestartIsMeasuredFromTheLastFrameAlthoughTablesFollowedIt
 using IntactInputTest = InputEvidenceTest;
 
 TEST_F(IntactInputTest, StallOfTheSourceAndLongStillPictureCostNothing) {
+  permitted_break_kinds = {InputBreak::Kind::kSilence};
   for (const Duration pause : {1520ms, 11'000ms, 11'880ms}) {  // A keyframe follows the last.
     encode_until(time + 1200ms);
     time += pause;
@@ -409,6 +415,7 @@ TEST_F(ProvenLossTest, LostAudioDatagramIsAGapAtEveryDistanceFromACut) {
 }
 
 TEST_F(IntactInputTest, SourcePortMayChangeWithinAPacket) {
+  permitted_break_kinds = {InputBreak::Kind::kOverlap};
   encode_until(3s);
   const SourceStream source(join_datagrams(datagrams));
   datagrams = source.split_datagrams(1472);
@@ -419,6 +426,7 @@ TEST_F(IntactInputTest, SourcePortMayChangeWithinAPacket) {
 using FeedCopyTest = InputEvidenceTest;
 
 TEST_F(FeedCopyTest, CopyThatStartsAfterTheFirstSenderStopsContinuesAtTheNextByte) {
+  permitted_break_kinds = {InputBreak::Kind::kOverlap};
   encode_until(5s);
   const Datagrams originals = datagrams;
   for (const Duration start_time : {1750ms, 2200ms}) {
@@ -446,6 +454,42 @@ TEST_F(FeedCopyTest, RestartWithTheSameClipIsPlayedWholeAfterTheLongestLagOfACop
   const SegmentRecorder recorder = ingest_datagrams(datagrams);
   EXPECT_TRUE(recorder.join_media() == join_datagrams(datagrams));
   EXPECT_THAT(recorder.gaps, ElementsAre(9s));
+}
+
+class OtherMediaTest : public InputEvidenceTest {
+ protected:
+  // The publisher joins an encoder at `join_time`. That stops at 4 s, and restarts its timestamps at 5 s.
+  void send_two_runs(Duration join_time) {
+    const auto encode_run = [&](Duration duration) {
+      datagrams.clear();
+      time = {};
+      builder = {};
+      encode_until(duration);
+    };
+    encode_run(6s);
+    const Datagrams second_run = datagrams;
+    encode_run(4s);
+    datagrams.erase(datagrams.begin(), find_datagram(join_time));
+    add_copy(second_run, 0s, 5s);
+  }
+};
+
+TEST_F(OtherMediaTest, RestartAtTheSameTimestampsIsPlayedWhole) {
+  for (const Duration join_time : {0ms, 120ms}) {
+    send_two_runs(join_time);
+    const SegmentRecorder recorder = ingest_datagrams(datagrams);
+    EXPECT_TRUE(recorder.join_media() == join_datagrams(datagrams));
+    EXPECT_THAT(recorder.gaps, ElementsAre(1s));
+  }
+}
+
+// Expected failure: timestamps before the first published one pass for those of a late copy, and are not held until the
+// bytes disprove that.
+TEST_F(OtherMediaTest, KnownIssueRestartLosesTheTimestampsBeforeThePublisherJoined) {
+  send_two_runs(2s);
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_THAT(recorder.gaps, ElementsAre(testing::Le(3280ms)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(recorder.join_media() == join_datagrams(datagrams)), "join_media");
 }
 
 TEST_F(FeedCopyTest, CopyThatBeginsBeforeTheFirstSenderDidRepeatsNothing) {
@@ -485,6 +529,7 @@ TEST_F(FeedCopyTest, CopyWithAMeasuredLagContinuesWithoutABreak) {
 }
 
 TEST_F(FeedCopyTest, CopyContinuesAtTheNextByteWithinAStillPicture) {
+  permitted_break_kinds = {InputBreak::Kind::kSilence, InputBreak::Kind::kOverlap};
   frame_interval = keyframe_interval = 2800ms;
   audio_interval = 1ms;
   table_interval = 1h;
@@ -499,6 +544,7 @@ TEST_F(FeedCopyTest, CopyContinuesAtTheNextByteWithinAStillPicture) {
 }
 
 TEST_F(FeedCopyTest, LagOfOver1SecondIsACopyIfBothSentAtOnceOrJitterExplainsIt) {
+  permitted_break_kinds = {InputBreak::Kind::kOverlap};
   encode_until(6s);
   const Datagrams originals = datagrams;
   for (const auto& [start_time, lag] : {std::pair(0ms, 3000ms), {3200ms, 1100ms}}) {
@@ -510,6 +556,7 @@ TEST_F(FeedCopyTest, LagOfOver1SecondIsACopyIfBothSentAtOnceOrJitterExplainsIt) 
 }
 
 TEST_F(FeedCopyTest, LateCopyThatStartsWithinTheStreamAfterTheFirstSenderStopsRepeatsNothing) {
+  permitted_break_kinds = {InputBreak::Kind::kOverlap};
   encode_until(18s);
   const Datagrams originals = datagrams;
   for (const Duration lag : {1500ms, 3000ms, 11'900ms}) {
@@ -522,6 +569,7 @@ TEST_F(FeedCopyTest, LateCopyThatStartsWithinTheStreamAfterTheFirstSenderStopsRe
 }
 
 TEST_F(FeedCopyTest, LateCopyWithReorderedFramesRepeatsNothing) {
+  permitted_break_kinds = {InputBreak::Kind::kOverlap};
   frame_interval = 1s;
   while (time < 14s) {
     // A second video stream, whose PTS decreases by 2 s at every other frame.
@@ -562,6 +610,7 @@ class RestartedEncoderTest : public InputEvidenceTest {
 };
 
 TEST_F(RestartedEncoderTest, LateCopyThatStartsNearTheRestartRepeatsNothing) {
+  permitted_break_kinds = {InputBreak::Kind::kOverlap};
   for (const Duration start_time : {6000ms, 6960ms, 7040ms, 7480ms, 8200ms}) {
     SCOPED_TRACE(testing::Message() << "start_time_ms=" << start_time / 1ms);
     expect_exact_delivery(join_datagrams(send_from_two_senders(start_time)));
@@ -633,6 +682,7 @@ TEST_F(LoopedFeedTest, LateCopyWithoutALockIsTakenForTheLatestThatItCanBe) {
 }
 
 TEST_F(LoopedFeedTest, LagThatWasMeasuredBeforeASlateSelectsTheIteration) {
+  permitted_break_kinds = {InputBreak::Kind::kSilence};
   encode_until(20s);
   const Datagrams feed = encode_loop(52s);
   for (const Duration lag : {200ms, 8200ms}) {
@@ -644,6 +694,7 @@ TEST_F(LoopedFeedTest, LagThatWasMeasuredBeforeASlateSelectsTheIteration) {
 }
 
 TEST_F(FeedCopyTest, CopyOfAMultiplexWithManyPesPacketsIsRecognized) {
+  permitted_break_kinds = {InputBreak::Kind::kOverlap};
   while (time < 4s) {
     encode_until(time + 40ms);
     for (std::uint16_t pid = 0x100; pid < 0x120; ++pid) send_packets(builder.build_pes(pid, time, draw_bytes(100)));
@@ -655,6 +706,7 @@ TEST_F(FeedCopyTest, CopyOfAMultiplexWithManyPesPacketsIsRecognized) {
 }
 
 TEST_F(FeedCopyTest, PauseOfTwoIntactCopiesCostsNothing) {
+  permitted_break_kinds = {InputBreak::Kind::kSilence};
   for (const Duration pause : {600ms, 1600ms}) {
     encode_until(time + 1320ms);
     time += pause;
@@ -928,6 +980,17 @@ TEST_F(UndetectableFaultTest, LossOfEarlyAudioEqualsAnIntactStreamUntilAfterTheC
   datagrams.erase(find_datagram(2920ms));
   EXPECT_TRUE(Datagrams(datagrams.begin(), find_datagram(3120ms)) == intact);
   EXPECT_EQ(ingest_datagrams(datagrams).gaps.size(), 1);
+}
+
+// Expected failure: the evidence arrives 120 ms after the cut, so a longer wait would put the gap before the hole.
+TEST_F(ProvenLossTest, KnownIssueGapFollowsTheHoleOfEarlyAudioBeforeACut) {
+  audio_interval = 1h;
+  for (const int audio_time_ms : {560, 920, 1280, 1640, 2000, 2360, 2720, 2920, 3120, 3320}) {
+    encode_until(audio_time_ms * 1ms);
+    send_packets(builder.build_pes(builder.audio_pid, time + clock_offset, draw_bytes(300)));
+  }
+  encode_until(5s);
+  EXPECT_NONFATAL_FAILURE(expect_gap_for_lost_datagram(2920ms), "no later range");
 }
 
 TEST_F(UndetectableFaultTest, LossOfWholePicturesEqualsAnIntactStreamWithASplice) {

@@ -1,6 +1,7 @@
 #include "media/ts/input_loss_detector.h"
 
 #include <bitstream/mpeg/aac.h>
+#include <gtest/gtest-spi.h>
 
 #include "segmenter_fixture.h"
 
@@ -184,6 +185,12 @@ TEST_F(HiddenLossTest, LossOfABurstEqualsAnIntactStreamUntilItsPesPacketEndsAndI
   std::ranges::find(sent_runs, TimePoint{1750ms}, &PacketRun::ingest_time)->packets =
       builder.build_packets(builder.audio_pid, Bytes(140), false);
   EXPECT_TRUE(replay_runs(true).damaged_indexes.empty());
+}
+
+// Expected failure: without a pause, nothing holds the packets after the loss until their PES packet ends.
+TEST_F(HiddenLossTest, KnownIssueGapFollowsTheHoleOfABurstWithinAnInterleavedPesPacket) {
+  send_audio(165, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(recorder.segments.at(1).duration, 680ms), "duration");
 }
 
 TEST_F(HiddenLossTest, PcrOfAConstantRateMultiplexShowsALossWithinAFrame) {

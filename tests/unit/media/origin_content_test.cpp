@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -131,6 +132,16 @@ TEST_F(OriginContentTest, FinalPlaylistAfterASkipIsASuffixOfTheWholeOne) {
   EXPECT_THAT(whole_list, testing::HasSubstr("#EXT-X-MEDIA-SEQUENCE:6\n"));
   EXPECT_THAT(short_list, testing::HasSubstr("#EXT-X-MEDIA-SEQUENCE:10\n"));
   compare_media_segments();
+}
+
+// Expected failure: the origin that skipped does not fetch the segment later, although the seeders still have it.
+TEST_F(OriginContentTest, KnownIssueFinalPlaylistsDifferAfterASkipOfOneOriginNearTheEnd) {
+  play_seconds(8);
+  advance_stream();
+  origins[1].add_segment(now, segment, now);
+  play_seconds(3, true);
+  now += 4s;
+  EXPECT_NONFATAL_FAILURE(compare_origins(), "playlists[0]");
 }
 
 class PublisherRestartTest : public OriginContentTest {

@@ -1,5 +1,6 @@
 // The media time of a video pause with continuing audio must be counted exactly once.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "media/ts/segmenter.h"
 #include "segment_recorder.h"
@@ -274,6 +275,16 @@ TEST(VideoPauseTest, ForwardTimestampJumpAtTheEndOfAPauseIsNotCounted) {
     Clip{.start_time = 9s, .origin = 109s + jump}.append_runs(runs);
     EXPECT_NEAR(sum_seconds(cut_runs(runs)), 21, 0.1);
   }
+}
+
+// Expected failure: a step of up to 1 s counts as media, although the arrival times show that no time has passed.
+TEST(VideoPauseTest, KnownIssueTimestampJumpOfUnderASecondCountsAsMedia) {
+  std::vector<PacketRun> runs;
+  Clip{.duration = 9s, .video_duration = 4s}.append_runs(runs);
+  Clip{.start_time = 9s, .origin = 109s + 800ms}.append_runs(runs);
+  const double duration_s = sum_seconds(cut_runs(runs));
+  EXPECT_LT(duration_s, 21.9);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(duration_s, 21, 0.1), "duration_s");
 }
 
 // ffmpeg's muxer emits the queued video once the audio is `max_interleave_delta` ahead of it.

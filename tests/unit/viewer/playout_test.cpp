@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/viewer/playout_fixture.h"
 
 namespace braidcast {
@@ -132,6 +134,17 @@ TEST_F(NewTimelineTest, BoundsCoverALateCopyAndARestartedEncoderWithCloseTimesta
   deliver_segment(segment);
   EXPECT_EQ(sum_reports_until(15s), 1s);
   for (const Duration duration : {1000ms, 9138ms}) expect_one_gap(duration, 9s);
+}
+
+// Expected failure: the viewer suspects a late copy by the timestamps alone, although the digests differ.
+TEST_F(NewTimelineTest, KnownIssueAnotherEncoderWithPlayedTimestampsIsOmittedWithoutATimelyReport) {
+  add_sender();
+  segment = seal_segment(segment.commit.descriptor, /*encoder=*/1);
+  segment.commit.end_timestamp = 90'000;
+  deliver_segment(segment);
+  const double reported_duration_s = to_seconds(sum_reports_until(16s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(reported_duration_s, 9.138, 0.02), "reported_duration_s");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(playout.get_played_count(), 2U), "get_played_count");
 }
 
 TEST_F(PlayoutTest, ViewerThatWaitedReportsTheStartOfTheStreamIfItMissesIt) {

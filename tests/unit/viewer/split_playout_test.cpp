@@ -108,6 +108,7 @@ TEST_P(SplitLoopTest, RepeatsNothingAndBoundsWhatItOmits) {
   const Duration reported_duration = sum_reports_until(50s);
   const Duration missing_duration = 1s * (kCount - static_cast<int>(playout.get_played_count()));
   EXPECT_LE(missing_duration, kMaxCopyLag + 1s);
+  EXPECT_NEAR(reported_duration / 1.0s, missing_duration / 1.0s, 0.1);
   for (const Duration duration : {missing_duration, reported_duration}) expect_one_gap(duration, kMaxCopyLag + 1s);
 }
 
