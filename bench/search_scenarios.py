@@ -53,7 +53,8 @@ def print_totals(totals: collections.Counter[str]) -> None:
           f"({totals['skipped_segments'] / segment_count:.3g}) in {totals['scenarios_with_skips']} scenarios; "
           f"{totals['skipped_segments'] - totals['unpublished_skips']} of those segments were published; "
           f"players stalled for {totals['stall_ms']} ms in all; "
-          f"the bounds of {totals['checked_gaps']} gaps were checked")
+          f"the bounds of {totals['checked_gaps']} gaps were checked; "
+          f"{totals['ambiguous_scenarios']} scenarios have a defect on an ambiguous input")
     print("per viewer-segment: " + ", ".join(f"{totals[key] / segment_count:.2f} {key}"
                                              for key in ("sends", "packets", "requests")))
 

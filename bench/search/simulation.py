@@ -56,6 +56,7 @@ def extract_totals(report: Table) -> dict[str, int]:
             "unpublished_skips": report["skips_by_reason"].get("never_published", 0),
             "scenarios_with_skips": int(report["skipped_segments"] > 0), "packets": packet_count,
             "stall_ms": round(report["stall_ms"]),
+            "ambiguous_scenarios": int(diagnostics.get("continuity", {}).get("ambiguous_defect_count", 0) > 0),
             "checked_gaps": round(diagnostics.get("continuity", {}).get("checked_gap_count", 0)),
             "sends": round(packet_count / diagnostics.get("mean_burst_packets", 1)),
             "requests": round(diagnostics.get("requests_per_viewer_s", 0) * report["viewer_segments"])}

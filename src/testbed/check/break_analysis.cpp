@@ -152,8 +152,6 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
   // Without any server's state, a viewer cannot rule out that the stream ended and another began.
   if (has_pool_restarted) allowance.max_width += range.get_duration() + kPromisedCopyLag;
   allowance.permits_estimate = has_irregular_timestamps;
-  // After a restart of the pool, a late copy of a loop equals an encoder that has restarted it at another point.
-  if (has_pool_restarted && source_.overlaps_loop(previous.media)) has_common_bytes = false;
   if (previous.publisher_index != next.publisher_index || unproven_count > 1)
     allowance.ambiguity = find_ambiguity(previous.media, has_common_bytes || !has_irregular_timestamps);
   return allowance;
