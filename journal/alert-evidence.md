@@ -25,6 +25,7 @@ In one run on real processes, with 8%, 15% and 30% loss at one of six seeders, t
 at 62% beside one with none. Only the counters of the other processes would tell them apart, and a container or a packaged service cannot rely on seeing those.
 The metric of the CPU alert was documented as the thread's own utilization, but was the maximum of that and this estimate. It is now the thread's own, which
 also decides admission. The estimate is a separate metric that names its error. Viewers still get it as a hint, so they may prefer other seeders.
+That part stays open, with the expected failure `KnownIssueSystemTimeOfAProcessWithAPositiveNiceValueIsLoad`.
 
 ## An exiting viewer's report was missing
 

@@ -27,7 +27,7 @@ EXPECTED_ALERTS = {
     "stopped": {"NothingPublished", "ProcessDown", "ProcessUnhealthy", "AudienceDropped"}}
 # These viewers do skip, but whether they report it in time depends on the phase of the fault.
 OPTIONAL_ALERTS = {("cut_off", "ViewersSkipping"), ("stopped", "ViewersSkipping")}
-# It is true whenever all viewers have left a lossy seeder, also after the repair.
+# It replaces SeederLinkLossy, which must have fired, once all viewers have left.
 AVOIDANCE_ALERTS = {(name, "SeederAvoided") for name in ("lossy", "lossy_to_viewers", "abandoned")}
 # At 30% loss all viewers leave. Between their retries, the reported loss decays and the key may replace the value.
 ALTERNATIVE_ALERTS = {("abandoned", "SeederUnreachable"): ("abandoned", "SeederLinkLossy")}
@@ -109,8 +109,7 @@ def test_each_fault_raises_its_alerts_until_it_is_repaired(tmp_path):
         start_faults(streams, added_targets)
         extra_viewers = streams["full"].add_viewers(60)
         time.sleep(SCRAPE_DELAY_S)
-        fault_alerts = {ALTERNATIVE_ALERTS[key] if key in AVOIDANCE_ALERTS else key
-                        for key in observe_alerts(run_query, FAULT_DURATION_S)}
+        fault_alerts = set(observe_alerts(run_query, FAULT_DURATION_S))
         fault_alerts -= OPTIONAL_ALERTS | set(ALTERNATIVE_ALERTS)
         final_alerts = {ALTERNATIVE_ALERTS.get(key, key) for key in observe_alerts(run_query, 0)} - OPTIONAL_ALERTS
         pool = json.loads(run_braidcast("status", "--json", *streams["full"].make_access_arguments()).stdout)
@@ -120,7 +119,7 @@ def test_each_fault_raises_its_alerts_until_it_is_repaired(tmp_path):
         run_nft("flush chain inet faults input")
         extra_viewers.terminate()
         observe_alerts(run_query, MAX_CLEARING_DURATION_S)
-        remaining_alerts = set(observe_alerts(run_query, 0)) - OPTIONAL_ALERTS - AVOIDANCE_ALERTS
+        remaining_alerts = set(observe_alerts(run_query, 0)) - OPTIONAL_ALERTS
         assert {name for name, _ in remaining_alerts} == {"stopped"}
         assert fault_alerts == {(name, alert) for name, alerts in EXPECTED_ALERTS.items() for alert in alerts}
         # ViewersCutOff reports the timeouts of the last minute, and the others a state.
