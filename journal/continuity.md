@@ -59,8 +59,9 @@ generator changed between the groups, so only rows of one group compare. The thi
 | | no new lock on loops of 1.5 s or less; a new keyframe ends a loop | 7 |
 | 30001 to 32000 | the period from all commits and from the input itself | 8 |
 | 50001 to 52000 | a loop's rules end at a new keyframe; an earlier copy needs a continuous clock | 9 |
+| | a guard of 12 s between the sides of a split that have no timestamps | 8 |
 
-The last search also had 3 false bounds, 2 needless gaps and no unreported loss. The rate of repeats did not fall with the last fixes: each
+The last search also had 2 false bounds, 2 needless gaps and no unreported loss. The rate of repeats did not fall with the last fixes: each
 removed its seeds, and fresh seeds drew other histories.
 
 On real processes, a restart on a 7 s loop went from 7 s unreported to an error of 1 ms. A standby 2.5 s late on a 4 s loop went from 4 s
@@ -75,6 +76,7 @@ repeated to 8 s omitted and reported exactly.
 - A publisher that had found its feed to be another encoder's began a timeline whose timestamps looked like a late copy, and viewers dropped all of it. It now names the run that it has compared.
 - Joining the stream of a viewer's stale commit before reading the checkpoint made a file count as published. The checkpoint comes first.
 - Carrying a loop's rules beyond its end made a takeover just after filler omit 13 s. A new keyframe now ends them.
+- A real input that begins in a still picture has segments without a timestamp, which the simulator never drew. A copy 8 s late repeated 6.5 s. A successor now waits for its first timestamp.
 - The checkpoint is ahead of a recorder by the live delay, so a recording that used to be whole after a restart of all roles lost 2 s. A recent reported commit now wins.
 - The code did not shrink. The five matchers had 1,261 lines, and their replacements have about 1,100, plus 130 in `protocol/`. Requirements 2 and 4
   keep the timestamp comparison in `succession.cpp`, and checkpoints, statuses and epoch states are new. `src/publisher` is larger than before.
@@ -89,7 +91,7 @@ repeated to 8 s omitted and reported exactly.
 
 ## Open
 
-About one scenario in 220 of the search still repeats media. Seven of the last nine have an undeclared delay of over 7 s on a feed without usable
+About one scenario in 250 of the search still repeats media. Seven of nine have an undeclared delay of over 7 s on a feed without usable
 timestamps: a loop, filler or a still picture. There, a successor or a viewer that has compared no bytes trusts the declared delay. A guard of 12 s
 would end that, and would cost every plain restart on a slate 12 s. Signed RTP sequence numbers would cost nothing. The other two are a
 second of constant filler after two splits, and 233 ms of another encoder's pictures after a stall. `kEpochStride` still counts segments.

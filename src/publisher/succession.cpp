@@ -102,6 +102,10 @@ class Planner {
       const bool is_known = context_.config.file || is_step_plausible(segment) ||
                             (covers_predecessor(segment) && (step || !uses_timestamps_));
       if (!segment.is_finished() && (loop_period_ || !is_known)) break;
+      // An input that begins during a still picture has its first timestamp seconds later.
+      if (uses_timestamps_ && !step && !buffer_.has_ended() && buffer_.find_timestamped_segment() == nullptr &&
+          context_.now < segment.get_ingest_time() + kMaxCopyLag / 2)
+        break;
       std::optional<Gap> gap = measure_gap(segment, step);
       if (!gap) continue;
       const bool is_same_cut = step && abs(*step) < kCutTolerance && gap->duration == 0s;
@@ -178,6 +182,10 @@ class Planner {
       return segment.position + anchor_->location.value().position_offset - commit_.get_end_position();
     if (!uses_timestamps_) return std::nullopt;
     if (segment.end_timestamp != 0) return compute_timestamp_step(commit_, segment.end_timestamp, segment.duration);
+    if (const InputSegment* first = buffer_.find_timestamped_segment();
+        first != nullptr && first->offset > segment.offset) {
+      return compute_timestamp_step(commit_, first->end_timestamp, first->get_end_position() - segment.position);
+    }
     if (segment.gap || segment.offset == buffer_.get_begin_offset()) return std::nullopt;
     return compute_timestamp_step(commit_, buffer_.get_segment_at(segment.offset - 1).end_timestamp, 0s);
   }

@@ -223,6 +223,21 @@ TEST_F(StreamTrackerTest, FirstSegmentAfterFillerProvesTheLock) {
   EXPECT_EQ(plan_takeover(commit).junction, Junction::kSameRun);
 }
 
+// The copy is 8 s late, and its first segment has no frame.
+TEST_F(StreamTrackerTest, LateCopyThatBeginsInAStillPictureWaitsForItsFirstTimestamp) {
+  Commit commit = make_commit({.descriptor = {.position = 19s}}, sample::generate_media(kSegmentSize, 19), 1s);
+  commit.end_timestamp = 20 * 90'000;
+  tracker_.add_commit(commit);
+  now_ += 22s;
+  const Predecessor predecessor{commit, TimePoint{19s}, TimePoint{19s}, now_};
+  for (int index = 14; index < 20; ++index) {
+    append_segment(index, 1s, index == 14 ? 0 : (index + 1) * 90'000);
+    EXPECT_FALSE(plan_succession({config_, buffer_, tracker_, now_}, predecessor)) << index;
+  }
+  append_segment(20, 1s, 21 * 90'000);
+  EXPECT_EQ(plan_takeover(commit).offset, 6 * kSegmentSize);
+}
+
 TEST_F(StreamTrackerTest, MatchDoesNotSpanAGapOfTheInput) {
   const Bytes media = sample::generate_media(kSegmentSize, 1);
   for (const ByteView half : {ByteView(media).first(940), ByteView(media).last(940)}) {
