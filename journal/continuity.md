@@ -60,8 +60,9 @@ generator changed between the groups, so only rows of one group compare. The thi
 | 30001 to 32000 | the period from all commits and from the input itself | 8 |
 | 50001 to 52000 | a loop's rules end at a new keyframe; an earlier copy needs a continuous clock | 9 |
 | | a guard of 12 s between the sides of a split that have no timestamps | 8 |
+| 60001 to 62000 | a successor waits for its first timestamp | 10 |
 
-The last search also had 2 false bounds, 2 needless gaps and no unreported loss. The rate of repeats did not fall with the last fixes: each
+The last search also had 7 false bounds, 4 needless gaps and 1 unreported loss. The rate of repeats did not fall with the last fixes: each
 removed its seeds, and fresh seeds drew other histories.
 
 On real processes, a restart on a 7 s loop went from 7 s unreported to an error of 1 ms. A standby 2.5 s late on a 4 s loop went from 4 s
@@ -91,7 +92,7 @@ repeated to 8 s omitted and reported exactly.
 
 ## Open
 
-About one scenario in 250 of the search still repeats media. Seven of nine have an undeclared delay of over 7 s on a feed without usable
+About one scenario in 200 of the search still repeats media. Of nine from seeds 50001 to 52000, seven have an undeclared delay of over 7 s on a feed without usable
 timestamps: a loop, filler or a still picture. There, a successor or a viewer that has compared no bytes trusts the declared delay. A guard of 12 s
 would end that, and would cost every plain restart on a slate 12 s. Signed RTP sequence numbers would cost nothing. The other two are a
 second of constant filler after two splits, and 233 ms of another encoder's pictures after a stall. `kEpochStride` still counts segments.
