@@ -77,8 +77,10 @@ PublisherRecord PublisherRecorder::get_record() const {
   std::int64_t next_offset = INT64_MAX;
   const NumberedSegmentRecord* next = nullptr;
   for (auto segment = record.segments.rbegin(); segment != record.segments.rend(); ++segment) {
+    // A later segment of which no byte was seen may be an empty end marker, which takes no input.
     const bool precedes_next = next != nullptr && next->epoch == segment->epoch &&
-                               (segment->publish_time != kNoRecordTime || next->number_time == segment->number_time);
+                               (next->number_time == segment->number_time ||
+                                (segment->publish_time != kNoRecordTime && !next->media.is_empty()));
     next = &*segment;
     if (!precedes_next) next_offset = INT64_MAX;
     const bool is_empty = segment->publish_time != kNoRecordTime && segment->size_bytes == 0;

@@ -64,6 +64,13 @@ TEST_F(PublisherRecorderTest, BacklogEndsWithTheNewestInputEvenIfThatWasNeverSen
   EXPECT_THAT(list_start_times(), ElementsAre(6500ms, 7s));
 }
 
+TEST_F(PublisherRecorderTest, UnpublishedEndMarkerShiftsNoEarlierSegment) {
+  feed_segments(0, 12);
+  publish_media(11s, 2 * kSize);
+  start_segment(12s);
+  EXPECT_THAT(list_start_times(), ElementsAre(11s));
+}
+
 TEST_F(PublisherRecorderTest, UniqueBytesNeedNoLog) {
   feed_segments(0, 9);
   publish_media(8s, kSize);
