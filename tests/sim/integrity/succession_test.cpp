@@ -40,10 +40,17 @@ void expect_exact_reports(const SuccessionResult& result) {
   }
 }
 
-void expect_whole_source(const SuccessionResult& result, Duration duration = 12s) {
+// A successor without a lock may cause a gap from 0.
+void expect_all_frames(const SuccessionResult& result, Duration duration = 12s) {
   expect_exact_reports(result);
   EXPECT_EQ(std::ssize(result.played_frames), duration / kFrameDuration) << result.log;
   EXPECT_EQ(result.skipped_duration, 0s) << result.log;
+  for (const GapEvent& gap : result.gaps) EXPECT_EQ(gap.min_duration, 0s) << result.log;
+}
+
+void expect_whole_source(const SuccessionResult& result, Duration duration = 12s) {
+  expect_all_frames(result, duration);
+  EXPECT_THAT(result.gaps, testing::IsEmpty()) << result.log;
 }
 
 // The viewer reports one gap, whose bounds contain `missing_duration` and are at most `max_width` apart.
@@ -181,7 +188,7 @@ TEST(SuccessionTest, FileAfterALiveFeedPlaysWholeBehindAnUnknownGap) {
 TEST(SuccessionTest, LiveCopyContinuesAFileAtTheNextByteBehindAnUnknownGap) {
   const SuccessionResult result = simulate_succession(
       {{{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms}, {.start_time = 0s, .is_standby = true}}});
-  expect_whole_source(result);
+  expect_all_frames(result);
   ASSERT_EQ(result.gaps.size(), 1) << result.log;
   EXPECT_EQ(result.gaps[0].max_duration, std::nullopt);
 }
@@ -223,8 +230,7 @@ TEST(SuccessionTest, FileOfAStandbyWaitsThroughAnOutageOfThePool) {
 
 TEST(SuccessionTest, NewPublisherOnALaterFeedRepeatsNothing) {
   for (const Duration lag : {1200ms, 3000ms, 9000ms}) {
-    expect_whole_source(
-        simulate_succession({{{.kill_time = 10400ms}, {.start_time = 10600ms, .lag = lag}}, 17s + lag}));
+    expect_all_frames(simulate_succession({{{.kill_time = 10400ms}, {.start_time = 10600ms, .lag = lag}}, 17s + lag}));
   }
 }
 
@@ -240,7 +246,7 @@ TEST(SuccessionTest, LaterCopyDoesNotDisplaceAStandbyThatHasTheNextByte) {
 TEST(SuccessionTest, InputThatSharesNoCutYetContinuesAtTheNextByte) {
   for (const PublisherPlan& second :
        {PublisherPlan{.start_time = 3300ms}, PublisherPlan{.start_time = 6500ms, .lag = 3s}})
-    expect_whole_source(simulate_succession({.publishers = {{.kill_time = 6300ms}, second}, .keyframe_interval = 10s}));
+    expect_all_frames(simulate_succession({.publishers = {{.kill_time = 6300ms}, second}, .keyframe_interval = 10s}));
 }
 
 // All servers are killed at 6.5 s. The seeders return 0.5 s later, and a publisher at `start_time`.
@@ -403,7 +409,7 @@ TEST(SuccessionTest, StandbyPublishesTheRestOfAnEarlierFeedLongAfterItsEnd) {
       SCOPED_TRACE(fmt::format("kind={} lag={}", static_cast<int>(kind), lag / 1ms));
       const PublisherPlan standby{.kind = kind, .start_time = lag + 500ms, .is_standby = true};
       const SuccessionResult result = simulate_succession({{{.lag = lag, .kill_time = lag + 10'500ms}, standby}, 32s});
-      expect_whole_source(result);
+      expect_all_frames(result);
       if (kind == kPipe) expect_clean_end(result, 1);
     }
   }
@@ -426,7 +432,7 @@ TEST(SuccessionTest, StandbyWhosePipeEndsAheadOfTheStreamStaysUntilItsEnd) {
         simulate_succession({{{.kind = kPipe, .lag = 11s, .kill_time = kill_time, .input_duration = 16s},
                               {.kind = kPipe, .start_time = 12s, .input_duration = 16s, .is_standby = true}},
                              36s});
-    expect_whole_source(result, 16s);
+    expect_all_frames(result, 16s);
     expect_clean_end(result, 1);
   }
 }
@@ -436,7 +442,7 @@ TEST(SuccessionTest, StandbyWithAnEarlierFeedLeavesTheLastSegmentToTheActivePubl
     for (const Duration lag : {2000ms, 2200ms, 2400ms, 2600ms, 5000ms}) {
       SCOPED_TRACE(fmt::format("kind={} lag={}", static_cast<int>(kind), lag / 1ms));
       const PublisherPlan standby{.kind = kind, .start_time = 6s, .input_duration = 12200ms, .is_standby = true};
-      expect_whole_source(simulate_succession({{{.lag = lag, .input_duration = 12200ms}, standby}, 25s}), 12200ms);
+      expect_all_frames(simulate_succession({{{.lag = lag, .input_duration = 12200ms}, standby}, 25s}), 12200ms);
     }
   }
 }
@@ -658,7 +664,7 @@ TEST(SuccessionTest, SimultaneousFirstEpochsPlayEachFrameOnce) {
                                     .link_delay = link_delay};
         const SuccessionResult result = simulate_succession(
             {{primary, {.kind = kind, .start_time = 0s, .input_duration = 6s, .is_standby = true}}, 15s});
-        expect_whole_source(result, 6s);
+        expect_all_frames(result, 6s);
         expect_clean_end(result, 2);
       }
     }
@@ -795,7 +801,7 @@ TEST(SuccessionTest, BoundsCoverACopyThatLagsByTheWholeStreamAndARestartedEncode
 TEST(SuccessionTest, OmissionOfAClipThatIsSentAgainWithinTheLagOfACopyIsReported) {
   const SuccessionResult result =
       simulate_succession({{{.shutdown_time = 9s, .input_duration = 8s}, {.start_time = 10s, .lag = 11s}}, 30s});
-  expect_whole_source(result);
+  expect_all_frames(result);
   for (const Duration missing_duration : {0s, 11s}) expect_bounded_gap(result, missing_duration, 11'800ms);
 }
 
