@@ -11,7 +11,7 @@
 namespace braidcast {
 
 // An upper bound for a Status with a commit and full holdings, with its IP and UDP headers.
-inline constexpr DataSize kMaxStatusSize{684};
+inline constexpr DataSize kMaxStatusSize{kMaxCommitSize + 522};
 
 // Below this rate, the margin for the bucket's depth would take most of the cap.
 inline constexpr DataRate kMinUploadRate = DataRate::from_kbps(100);

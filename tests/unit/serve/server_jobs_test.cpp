@@ -325,13 +325,18 @@ TEST_F(ServerJobsTest, NamesItsEdgeToAViewerOnlyWithProofOrConfirmation) {
 }
 
 TEST(StatusSizeTest, LargestStatusIsWithinTheReservedSize) {
-  Status status{.commit = Commit{}};
+  Status status{.request_age = 1h,
+                .backlog = 1h,
+                .edge = {std::uint64_t{1} << 63},
+                .committed_rate = {1e30},
+                .burst_rate = {1e30},
+                .sent_jobs = {0, 30'000, 0, 30'000, 0, 30'000, 0, 30'000}};
   status.holdings.emplace();
-  status.sent_jobs.resize(kStatusJobCount);
-  for (SegmentNumber segment = INT64_MAX; status.holdings->published.append_segment(segment);) --segment;
-  status.holdings->partial.resize(Holdings::kMaxPartialCount);
+  for (SegmentNumber segment = UINT64_MAX; status.holdings->published.append_segment(segment);) --segment;
+  status.holdings->partial.assign(Holdings::kMaxPartialCount, {0, UINT64_MAX});
   MessageBuffer buffer;
-  EXPECT_LE(encode_message(status, {}, buffer).size() + 48, kMaxStatusSize.bytes);
+  EXPECT_LE(encode_message(status, {}, buffer).size() + kMaxCommitSize + kMessageExtensionReserve + 48,
+            kMaxStatusSize.bytes);
 }
 
 }  // namespace
