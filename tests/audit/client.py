@@ -57,7 +57,7 @@ class Client:
         self.socket.settimeout(1)
         self.socket.connect(address)
         nonce = os.urandom(8)
-        hello = bytes([HELLO]) + DEFAULT_STREAM + os.urandom(4) + bytes([PROTOCOL_VERSION]) + nonce + claims + bytes(2)
+        hello = bytes([HELLO]) + DEFAULT_STREAM + os.urandom(4) + bytes([PROTOCOL_VERSION]) + nonce + claims + bytes(4)
         padding_size = HELLO_SIZE - len(hello) - 2 - 1 - 8
         hello += struct.pack("<H", padding_size) + bytes(padding_size + 1)
         self.hello_size = self.socket.send(hello + compute_mac(derive_secret(credential, "handshake")[:16], hello))

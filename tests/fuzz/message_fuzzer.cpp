@@ -39,11 +39,18 @@ void check_encoding(const std::optional<Message>& message, ByteView payload) {
                             (claims.viewer_limit > 0 ? 4 : 0) + 2);
     payload = payload.first(encoded.size());
   }
-  // The encoder omits the unknown extensions of a message. With equal sizes, this demands equal bytes.
-  for (const std::uint8_t byte : payload) {
-    if (!encoded.empty() && encoded.front() == byte) encoded = encoded.subspan(1);
+  if constexpr (std::is_same_v<Message, Refusal>) {
+    // Another version defines the rest.
+    if (message->reason == Refusal::Reason::kUnsupportedVersion) payload = payload.first(encoded.size());
   }
-  assert_invariant(encoded.empty(), "the encoding is a subsequence of the payload");
+  WireReader reader(payload);
+  for (const std::uint8_t expected : encoded) {
+    for (std::uint8_t byte = reader.read_u8(); byte != expected; byte = reader.read_u8()) {
+      assert_invariant(byte != 0 && byte % 2 == 0, "the encoder omits only whole extensions of even types");
+      reader.read_bytes(reader.read_u8());
+    }
+  }
+  assert_invariant(reader.is_complete(), "a message has one encoding");
 }
 
 // The promise checker has a decoder of its own.

@@ -165,11 +165,13 @@ int count_unstarted_viewers_with_mixed_caps(int seed) {
 }
 
 TEST(FullPoolTest, LargeSeederAdmitsViewersAlthoughManySmallSeedersAreFull) {
-  for (const int seed : {2, 3}) EXPECT_EQ(count_unstarted_viewers_with_mixed_caps(seed), 0) << "seed " << seed;
+  for (const int seed : {1, 2, 3}) EXPECT_EQ(count_unstarted_viewers_with_mixed_caps(seed), 0) << "seed " << seed;
 }
 
 TEST(FullPoolTest, KnownIssueViewerWaitsAlthoughALargeSeederHasCapacity) {
-  const int unstarted_count = count_unstarted_viewers_with_mixed_caps(1);
+  int unstarted_count = 0;
+  for (int seed = 4; seed < 20 && unstarted_count == 0; ++seed)
+    unstarted_count = count_unstarted_viewers_with_mixed_caps(seed);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unstarted_count, 0), "unstarted_count");
 }
 
