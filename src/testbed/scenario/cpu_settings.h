@@ -12,10 +12,10 @@ class TableReader;
 
 // The time that each operation takes on one core. See journal/simulator-cpu.md for the measurements.
 struct CpuCosts {
-  double receive_us = 5;     // Per received datagram.
-  double send_us = 12;       // Per sent burst or lone message.
-  double packet_us = 0.288;  // Per media packet of a burst. It is proportional to kPacketSize.
-  double handshake_us = 3;   // Per received Hello, in addition to `receive_us`.
+  double receive_us = 5;    // Per received datagram.
+  double send_us = 12;      // Per sent burst or lone message.
+  double packet_us = 0.3;   // Per media packet of a burst.
+  double handshake_us = 3;  // Per received Hello, in addition to `receive_us`.
 };
 
 // The keys of a server, or those that a `set_cpu` fault replaces. A server without `cores` takes no time to compute.
