@@ -34,6 +34,15 @@ void set_share(TokenBucket& bucket, TimePoint now, DataRate rate) {
 
 }  // namespace
 
+ByteView encode_status_within_limit(Status& status, const MessageKey& key, MessageBuffer& buffer) {
+  ByteView message = encode_message(status, key, buffer);
+  while (compute_queued_size(message) > kMaxStatusSize && status.holdings && !status.holdings->partial.empty()) {
+    status.holdings->partial.pop_back();
+    message = encode_message(status, key, buffer);
+  }
+  return message;
+}
+
 void PacedOutput::set_limit(TimePoint now, DataRate limit, DataRate grant_capacity) {
   const DataSize tolerance = limit * kTimerTolerance;
   const DataSize depth = std::max(kMaxIpMessageSize + tolerance, limit * kBucketDuration);

@@ -5,13 +5,16 @@
 #include <vector>
 
 #include "common/token_bucket.h"
+#include "protocol/messages.h"
 #include "protocol/node.h"
 #include "protocol/transport_budget.h"
 
 namespace braidcast {
 
-// An upper bound for a Status with a commit and full holdings, with its IP and UDP headers.
-inline constexpr DataSize kMaxStatusSize{kMaxCommitSize + 522};
+// The largest Status, with its IP and UDP headers.
+inline constexpr DataSize kMaxStatusSize{684};
+// Omits the last partial segments of the holdings, as far as they would exceed that.
+ByteView encode_status_within_limit(Status& status, const MessageKey& key, MessageBuffer& buffer);
 
 // Below this rate, the margin for the bucket's depth would take most of the cap.
 inline constexpr DataRate kMinUploadRate = DataRate::from_kbps(100);

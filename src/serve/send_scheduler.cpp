@@ -430,7 +430,7 @@ ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, con
   }
   connection.needs_status = false;
   connection.status_time = now;
-  return encode_message(status, connection.key, buffer);
+  return encode_status_within_limit(status, connection.key, buffer);
 }
 
 }  // namespace braidcast

@@ -335,8 +335,20 @@ TEST(StatusSizeTest, LargestStatusIsWithinTheReservedSize) {
   for (SegmentNumber segment = UINT64_MAX; status.holdings->published.append_segment(segment);) --segment;
   status.holdings->partial.assign(Holdings::kMaxPartialCount, {0, UINT64_MAX});
   MessageBuffer buffer;
-  EXPECT_LE(encode_message(status, {}, buffer).size() + kMaxCommitSize + kMessageExtensionReserve + 48,
-            kMaxStatusSize.bytes);
+  status.commit = Commit{};
+  EXPECT_LE(encode_status_within_limit(status, {}, buffer).size() + 48, kMaxStatusSize.bytes);
+  EXPECT_THAT(status.holdings->partial, SizeIs(testing::Ge(4)));
+
+  const auto compute_max_size = [&] {
+    return encode_message(status, {}, buffer).size() + kMaxCommitSize + kMessageExtensionReserve + 48;
+  };
+  status.commit.reset();
+  status.holdings->partial.clear();
+  EXPECT_LE(compute_max_size(), kMaxStatusSize.bytes);
+  status.holdings.reset();
+  status.ingest_record = IngestRecord{};
+  status.corruption_flags.resize(kMaxCorruptionFlagCount);
+  EXPECT_LE(compute_max_size() + SegmentDescriptor::Extensions::kMaxSize, kMaxStatusSize.bytes);
 }
 
 }  // namespace
