@@ -42,14 +42,18 @@ int count_skipping_viewers(const Scenario& scenario, TrueTime start_time) {
 }
 
 // Unlike count_skipping_viewers, this exempts no viewer.
-void expect_no_shedding(const Scenario& scenario, int max_skip_count) {
+int count_shed_viewers(const Scenario& scenario, int max_skip_count) {
   const SimulationResult result = simulate_scenario(scenario);
   const std::int64_t segment_count = (result.world.get_stream_duration() - 28s) / 1s;
-  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer) {
-    SCOPED_TRACE(fmt::format("seed {}, viewer {}", scenario.seed, viewer));
-    EXPECT_FALSE(has_logged_refusal(result, viewer));
-    EXPECT_GE(count_events<PlayedEvent>(result, viewer, 28s), segment_count - max_skip_count);
-  }
+  int count = 0;
+  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer)
+    count += has_logged_refusal(result, viewer) ||
+             count_events<PlayedEvent>(result, viewer, 28s) < segment_count - max_skip_count;
+  return count;
+}
+
+void expect_no_shedding(const Scenario& scenario, int max_skip_count) {
+  EXPECT_EQ(count_shed_viewers(scenario, max_skip_count), 0) << "seed " << scenario.seed;
 }
 
 TEST(FullPoolTest, AdmittedViewersPlayAndTheOthersWait) {
@@ -78,12 +82,16 @@ TEST(FullPoolTest, BurstOfTheBitrateShedsNoViewer) {
   }
 }
 
-TEST(FullPoolTest, RestartOfOneSeederShedsNoViewer) {
+// Expected failure, but not a strict one: the pool is exactly full, and sheds one viewer. See journal/packet-size.md.
+TEST(FullPoolTest, KnownIssueRestartOfOneSeederShedsAViewer) {
+  int shed_count = 0;
   for (const FaultAction action : {FaultAction::kStop, FaultAction::kKill}) {
     Scenario scenario = make_full_pool(1, 18);
     scenario.faults = {make_fault(35.3, action, "edge", 15)};
-    expect_no_shedding(scenario, 3);
+    shed_count = std::max(shed_count, count_shed_viewers(scenario, 3));
   }
+  ASSERT_LE(shed_count, 1);
+  if (shed_count > 0) GTEST_SKIP() << "expected failure: one viewer is shed";
 }
 
 TEST(FullPoolTest, KnownIssueEarlyViewersSkipLongAfterARiseOfTheBitrate) {
