@@ -116,6 +116,19 @@ INSTANTIATE_TEST_SUITE_P(Loops, SplitLoopTest,
                          testing::Values(LoopCase{3, 6, 2, 6}, LoopCase{8, 8, 0, 8}, LoopCase{5, 3, 0, 6},
                                          LoopCase{3, 3, 1, 3}, LoopCase{3, 6, 0, 6}));
 
+TEST_F(SplitPlayoutTest, LateCopyOfALoopWithoutTimestampsRepeatsNothing) {
+  constexpr int kCount = 20;
+  const auto deliver_copy = [&](int index, const Side& side) {
+    Segment segment = seal_copy(index, side, /*loop_length=*/4);
+    segment.commit.end_timestamp = 0;
+    deliver_segment(segment);
+  };
+  for (int index = 0; index < 10; ++index) deliver_copy(index, {});
+  for (int index = 3; index < kCount; ++index) deliver_copy(index, {.epoch = kNewEpoch, .lag_s = 7});
+  advance_time(50s);
+  expect_one_gap(1s * (kCount - static_cast<int>(playout.get_played_count())), 2 * kMaxCopyLag);
+}
+
 TEST_F(SplitPlayoutTest, ReportsOmittedMediaThatEndsBeforeItReachesThePlayedTimestamp) {
   for (int index = 0; index < 6; ++index) deliver_segment(seal_copy(index, {}, 6));
   for (int index = 6; index < 9; ++index) {
