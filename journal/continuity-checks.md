@@ -16,8 +16,9 @@ only asks for true bounds.
 | **The log of what the testbed has fed** | Chosen. A segment is the latest occurrence that its publisher had when it gave the number, and that precedes the next segment of its epoch. |
 
 The log is exact for a segment that is numbered on arrival, and a backlog is anchored by the live segment that ends it. A
-publisher that dies while it paces a backlog of more than one iteration could be located an iteration late. Three failures
-looked like that; their events showed product behavior each time.
+publisher that dies while it paces a backlog of more than one iteration could be located an iteration late. The first version
+also took an unpublished end marker for a segment of the input, which located a whole epoch one iteration early and reported
+defects that were none. All rows below but the last include those.
 
 The audit uses the harness's own send times: a played segment is the iteration that was sent one live delay earlier.
 
@@ -33,6 +34,7 @@ Each was widened after the product tripped it, and only with two histories that 
 | Playback resumes only at a keyframe. | A jump of whole iterations gives a decoder the same bytes. |
 | A still picture's segments have duration 0. | The segmenter measures them. Only their timestamps stop. |
 
+A late copy of a loop was also excused across a pool restart for the fifth row. That was wrong, because a viewer that has seen the loop could omit the lag.
 A late copy is not excused once the stream has left the loop. That distinction found most of the later repetitions.
 
 ## Search results
@@ -47,7 +49,11 @@ scenarios, without the ambiguous ones. The first two rows precede the draws of f
 | The same, with the limits above corrected | 1 to 1,000 | 8 | 0 | 4 | 76 | 7 | 2 |
 | The end of a loop tests the delay | 1,001 to 3,000 | 9 | 0 | 5 | 41 | 2 | 0 |
 | Loops across other cuts; bounded restarts | 7,001 to 10,000 | 12 | 0 | 6 | 6 | 1 | 0 |
-FINALROW
+| Declared delays are binding (d20eed8) | 30,001 to 33,000 | 10 | 0 | 5 | 4 | 2 | 0 |
+
+The goal of 1,000 seeds without a defect is missed. The last row has 12 scenarios with a repetition or a false bound, and 107 more with a defect on an
+ambiguous input. Eleven of the 12 have an undeclared delay on a feed without usable timestamps. Fixing such cases one by one did not
+lower their rate, about 0.4%. Omitting 12 s after every unproven takeover on such a feed would, but a plain restart on a slate would pay that too.
 
 The fall from the second row to the third is a change of the checker and the draws, not of the product. On the same seeds, the first
 version skipped 12,652 viewer-segments and 0.3.0's logic 12,972, so proofs cost no media overall.
