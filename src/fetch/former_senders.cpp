@@ -6,6 +6,9 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kRetention = RequestBudget::kHorizon + 2s;
+// A paused sender keeps its connection for any length of time, and may then be the only one to announce a segment.
+// So this many connections outlast kRetention.
+constexpr std::size_t kMinRetainedCount = 32;
 // A sender that was paused or cut off may return before the connection expires. It would keep the grant, and refuse
 // the viewers that need its capacity just then.
 constexpr Duration kCloseInterval = 250ms;
@@ -48,8 +51,9 @@ void FormerSenders::request_status(TimePoint now, ClientConnection connection) {
 }
 
 void FormerSenders::insert_sender(const Sender& sender) {
-  std::erase_if(senders_, [&](const Sender& each) { return sender.removal_time - each.removal_time > kRetention; });
   senders_.insert(senders_.begin(), sender);
+  while (senders_.size() > kMinRetainedCount && sender.removal_time - senders_.back().removal_time > kRetention)
+    senders_.pop_back();
 }
 
 RequestBudget FormerSenders::get_budget(const Endpoint& endpoint) const {

@@ -4,7 +4,7 @@
 
 namespace braidcast {
 
-// Closes the connections of removed senders, and keeps what is needed of them for a few seconds.
+// Closes the connections of removed senders, and keeps their keys and request budgets.
 class FormerSenders {
  public:
   explicit FormerSenders(NodeOutput& output) : output_(output) {}
