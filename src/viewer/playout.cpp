@@ -87,6 +87,9 @@ void Playout::add_edge(TimePoint now, const SegmentDescriptor& edge) {
   if (leads_newest_epoch(now, edge) && timeline_.find_entry(edge.segment) == nullptr) return;
   reporter_.add_position(edge, edge.position);
   if (timeline_.add_descriptor(now, edge)) next_timeout_ = now;
+  // The same Status may bring the first clock estimate of its epoch, by which the segment can be overdue.
+  const TimelineEntry* entry = timeline_.find_entry(edge.segment);
+  if (entry != nullptr && !entry->is_timed && fetcher_.get_clock_offset(now, edge.epoch)) next_timeout_ = now;
 }
 
 void Playout::add_descriptor(TimePoint now, const SegmentDescriptor& descriptor) {
