@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/logging/log.h"
+#include "viewer/gap_message.h"
 
 namespace braidcast {
 
@@ -97,11 +98,7 @@ void PlaybackReporter::report_undelivered(SegmentNumber segment, std::string_vie
 
 void PlaybackReporter::write_gap(const GapEvent& gap, Duration unix_time) {
   ++gap_count_;
-  const auto [min_duration_ms, max_duration_ms] = round_gap(gap);
-  log_warning("{} ms of media are missing before segment {}",
-              max_duration_ms ? fmt::format("{} to {}", min_duration_ms, *max_duration_ms)
-                              : fmt::format("at least {}", min_duration_ms),
-              gap.segment);
+  log_warning("{}", format_gap_message(gap));
   if (event_log_ != nullptr) event_log_->write_gap(gap, unix_time);
 }
 
