@@ -41,7 +41,8 @@ def test_pool_is_replaced_by_a_release_with_unknown_extensions_without_a_skip(de
             stop_process(primary)
             standby.wait_for_events("published", 2)
         stop_process(seeder)
-        deployment.start_seeder(*publisher_arguments, address=seeder.address, env=later_release).wait_for_events("stored")
+        replacement = deployment.start_seeder(*publisher_arguments, address=seeder.address, env=later_release)
+        replacement.wait_for_events("stored")
 
     for viewer in viewers:
         wait_for_playback_from(viewer, standby)
