@@ -114,7 +114,7 @@ class Adversary {
       payload.insert(payload.begin() + offset, replacement.begin(), replacement.end());
     } while (input_.ConsumeBool());
     if (!key) return;
-    const auto mac = std::bit_cast<ByteArray<kMacSize>>(compute_mac(*key, payload));
+    const auto mac = std::bit_cast<ByteArray<kMacSize>>(compute_mac(key->mac_key, payload));
     payload.insert(payload.end(), mac.begin(), mac.end());
   }
 
