@@ -152,3 +152,50 @@ Three further models judged these. All that are not listed were as strict or str
 
 Nobody has checked this independently. Three tests of timelines with different positions are expected failures.
 `WaitsForTheCommitOfASegmentThatIsPublishedAgain` keeps its assertions, and has equal positions on both sides.
+
+## The continuity redesign
+
+A model that wrote none of it read the changes to tests, checkers, searches and alert rules from 7d13b86 to c310c0a. It compared the deleted
+tests of the revocation file, the file follower and the RTMP receiver with their replacements only by name. No existing scenario file changed, and no test is disabled.
+The requirements are those of [continuity.md](continuity.md), and the IDs those of [wrong-answers.md](wrong-answers.md).
+
+The largest weakening changed no assertion. The product gained a new way to be inexact, a gap with an estimate of 0, and the helpers that meant
+"exact" did not look at it. Printing the gaps inside those helpers found it; the diff could not.
+
+### Worse than 0.3.0 on a feed that does not loop
+
+Two end-to-end tests gave their restarted encoder distant timestamps, because requirement 3 forbids the same bytes again. That also removed the
+only check of a restart with close timestamps. The first two rows are new expected failures, whose assertions pass against 0.3.0's libraries.
+
+| case | 0.3.0 | now | test |
+| --- | --- | --- | --- |
+| An encoder restarts with other bytes at a port that had joined it 2 s late. | All of it is published. | 2.28 s more are omitted, and reported. That breaks requirement 2. | `KnownIssueRestartLosesTheTimestampsBeforeThePublisherJoined` |
+| A new timeline has other bytes at timestamps that the viewer played 10 s before. | It plays after a true skip. | It is omitted, with no `skipped` by the deadline. That breaks requirement 2. | `KnownIssueAnotherEncoderWithPlayedTimestampsIsOmittedWithoutATimelyReport` |
+| A restarted encoder's timestamps are 1 s ahead after 9.1 s. | The sum is 9.1 s. | It is 1 s, within true bounds. That departs from requirement 4, and makes the equal history of a late copy right instead. | `BoundsCoverALateCopyAndARestartedEncoderWithCloseTimestamps` |
+| A standby or a second sender continues before it can have a lock, even after a mere change of the source port. | The bytes are exact, with no event. | The bytes are exact, behind a gap from 0 to as much as 12.7 s. Requirements 2 and 3 permit that. | Six older tests of `SuccessionTest`, and seven in input_evidence_test.cpp |
+| An intact source stalls for over 1 s. | No event. | A gap from 0, by design. | `StallOfTheSourceAndLongStillPictureCostNothing` |
+
+### Verdicts
+
+| what had changed | verdict |
+| --- | --- |
+| `expect_exact_delivery` ignored breaks with an estimate of 0. | Restored. A test must name each kind of break that it permits. |
+| `expect_whole_source` ignored gap events. | Restored. The eight tests without a lock use `expect_all_frames`, which requires a minimum of 0. |
+| The expected failures of A45's audio, A49 and A56 had become passing "proofs". | Restored, with their known issues. None showed histories that stay equal until the answer is due. |
+| The tests of A38 to A40 accepted any status but 0, including "complete but late". | Restored to one exact outcome each. |
+| A25 without any state had lost its test, and the random publishers no longer drew a live feed after a file. | Restored, the first as a proof and the second for two publishers. A file after a live feed stays out, by requirement 5. |
+| Five tests that played every iteration of a loop across a split became `SplitLoopTest`. | Laxer: up to 13 s are omitted, because the other side may be an iteration late. The 100 ms check of the skipped sum had gone too, and is restored. |
+| A standby's undeclared 2 s delay on a loop had to be exact. | Laxer: it costs a reported omission. Choosing the closest iteration was the guess behind A4. |
+| `LaterCopyOfAWholeLoopedFeedKeepsItsIteration` declares its delay. | Laxer: undeclared, this input now repeats an iteration without an event. It equals a copy 200 ms late whose path comes up one iteration late. |
+| Seven tests required a clip that is sent again within 12 s to play whole. | Laxer, by requirement 3. Their replacements check the exact media and the bounds. |
+| check_alerts.py took `SeederAvoided` for `SeederLinkLossy`, and let it fire for good. | Restored. The script has not been run since, and had failed on this machine before, also with 0.3.0. |
+| The new continuity check excused any undeclared delay on a loop across a pool restart. The audit's `late_copy` permitted three lost segments. | The exemption is removed, and the audit permits one. |
+| The new check's limits on the width of a gap were widened after the product exceeded them. | Accepted, with the histories in [continuity-checks.md](continuity-checks.md). They are loose: about 30 s for one unproven takeover by a late copy of a loop. The older scenarios keep every former check. |
+| The simulator's `packet_us` fell from 0.3 to 0.288 after the CPU tests had failed with smaller packets. | Restored. The loop that justified it cost 0.11 us a packet and never segmented a burst, so it covered under 40% of the constant. |
+| Six fault tests of full pools then became expected failures: three cases of `BusyPoolTest` on a shared core, `CpuShortageTest`, the crowd of `CpuOverloadTest`, and the restart of one seeder in `FullPoolTest`. | Laxer, and a regression from 0.3.0; see [packet-size.md](packet-size.md). Their seeds and workloads are unchanged, and each bounds its failure. None fails when its bug is fixed. |
+| Seven tests of `ContinuitySeedTest` and one of a deep fade are new expected failures. | Accepted: they have new inputs, and replace no passing test. Those of `ContinuitySeedTest` do not bound the defect. |
+| The message fuzzer accepts an encoding that is a subsequence of its input. | Restored: that accepted overlong integers and trailing bytes. Only whole unknown extensions may differ. |
+| The simulator charges successive equal messages as one send, which A57's test needs. | Accepted: `SendBatch` does that, and has a test on real sockets. |
+| `RestorationBound` counts over 200 steps as overdue, not 200. | As strict: it rounds each end up, and a test compares its count with the checker's. |
+| B22's expected failure searches seeds 4 to 19. | Stricter: its former seed must now pass. |
+| Offsets, sizes and rates follow the new packet format, and fixtures sign the new commit fields. The tests of deleted classes are ported. | As strict. The tests of the revocation text writer's repairs went with that writer. |
