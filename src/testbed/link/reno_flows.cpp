@@ -1,5 +1,7 @@
 #include "testbed/link/reno_flows.h"
 
+#include <utility>
+
 namespace braidcast {
 namespace {
 
