@@ -145,9 +145,9 @@ struct HeartbeatReply {
   Cookie cookie;
   bool is_registered = false;  // If false, the seeder repeats its heartbeat with `cookie`.
   bool is_fed = false;         // The seeder fetches from the publisher.
+  Endpoint member_endpoint;    // The address under which the seeder is listed.
   Duration heartbeat_interval{};
-  Endpoint member_endpoint;  // The address under which the seeder is listed.
-  ClockReading clock;        // Its epoch is 0 unless this publisher is active.
+  ClockReading clock;  // Its epoch is 0 unless this publisher is active.
   PublisherActivity activity = PublisherActivity::kNone;
   StandbyId standby_id = 0;  // From a standby: its own, if it has input. From the active publisher: its successor's.
   // Segments from `first_pending_segment` to before `next_segment` have begun, and may still be published. A publisher
