@@ -155,7 +155,7 @@ Nobody has checked this independently. Three tests of timelines with different p
 
 ## The continuity redesign
 
-A model that wrote none of it read the changes to tests, checkers, searches and alert rules from 7d13b86 to c310c0a. It compared the deleted
+A model that wrote none of it read the changes to tests, checkers, searches and alert rules from 7d13b86 to 7ec7b3a. It compared the deleted
 tests of the revocation file, the file follower and the RTMP receiver with their replacements only by name. No existing scenario file changed, and no test is disabled.
 The requirements are those of [continuity.md](continuity.md), and the IDs those of [wrong-answers.md](wrong-answers.md).
 
