@@ -237,6 +237,7 @@ TimePoint Playout::release_entries(TimePoint now) {
     }
     if (reporter_.is_between_streams())
       reporter_.begin_next_stream(timeline_.get_stream_entries(), timeline_.get_next_end());
+    if (!reporter_.align_with_successor(timeline_.get_entries().front())) return now + kPollInterval;
     if (is_first_entry_duplicate(now)) {
       reporter_.record_omitted(timeline_.get_entries().front());
       timeline_.remove_first_entry(now);

@@ -138,7 +138,12 @@ bool SkipReporter::may_repeat_media(const TimelineEntry& entry) const {
 
 bool SkipReporter::is_contiguous(const TimelineEntry& entry) const {
   const std::optional<Transition> transition = classify_entry(entry);
-  return transition && transition->continues_bytes;
+  if (!transition || !transition->continues_bytes) return false;
+  // The bytes of a loop also continue after whole iterations that were reported.
+  const bool follows_report = transition->kind == Transition::Kind::kGap && cursor_.reported_duration > 0s &&
+                              entry.descriptor.value().timeline == cursor_.timeline &&
+                              entry.descriptor.value().position >= cursor_.position;
+  return !follows_report;
 }
 
 bool SkipReporter::overlaps_report(const TimelineEntry& entry) const {
@@ -167,6 +172,25 @@ TimePoint SkipReporter::compute_estimate_time(Entries entries) const {
     deadline = later.local_ingest_time + live_delay_;
   }
   return std::min(compute_report_time(entries), deadline);
+}
+
+bool SkipReporter::align_with_successor(const TimelineEntry& entry) {
+  if (entry.epoch <= cursor_.last_segment || !has_begun() || !cursor_.reference || cursor_.has_stream_ended ||
+      !entry.is_timed || entry.descriptor.value().timeline != cursor_.timeline || !has_passed(entry))
+    return true;
+  const Commit& reference = cursor_.reference->commit;
+  const Duration interval = entry.local_ingest_time + reference.ingest_delay - cursor_.ingest_time;
+  if (interval < -kMaxEstimateError) return true;
+  const std::optional<DatedCommit> newest = find_newest_commit(cursor_.timeline);
+  if (!newest || newest->commit.descriptor.epoch < entry.epoch)
+    return entry.segment != entry.epoch || run_time_ >= entry.local_ingest_time + live_delay_ / 2;
+  const Commit& commit = newest->commit;
+  if (commit.descriptor.epoch == entry.epoch && interval - commit.ingest_delay >= -kMaxEstimateError &&
+      commit.position_error.unbounded_count > reference.position_error.unbounded_count) {
+    cursor_.align_with_segment(entry.descriptor.value(), entry.local_ingest_time, 0s);
+    known_end_ = {};
+  }
+  return true;
 }
 
 void SkipReporter::report_media_before(const TimelineEntry& entry) {

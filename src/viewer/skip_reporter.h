@@ -42,7 +42,7 @@ class SkipReporter {
   [[nodiscard]] bool has_passed(const TimelineEntry& entry) const;
   // Whether `entry` has a commit that cannot be shown to follow the last played one.
   [[nodiscard]] bool may_repeat_media(const TimelineEntry& entry) const;
-  // Whether `entry` has a commit whose bytes follow those that were played last.
+  // Whether `entry` has a commit whose bytes follow those that were played last, with no skip between them.
   [[nodiscard]] bool is_contiguous(const TimelineEntry& entry) const;
   // Whether an estimated duration has covered the start of `entry`.
   [[nodiscard]] bool overlaps_report(const TimelineEntry& entry) const;
@@ -55,6 +55,10 @@ class SkipReporter {
   // The deadline of the first byte that is neither played nor reported.
   [[nodiscard]] TimePoint get_next_deadline() const { return cursor_.ingest_time + live_delay_; }
 
+  // A successor that cannot measure its gap continues from an old commit, so its positions are only lower bounds.
+  // Moves the cursor to `entry` if its position has passed but its ingest time has not. Returns false while the first
+  // commit of that epoch, which tells such a successor from a late copy, is outstanding.
+  bool align_with_successor(const TimelineEntry& entry);
   // Reports the media before `entry` for which the viewer has no entry.
   void report_media_before(const TimelineEntry& entry);
   // `entries` are those before `end`, which may be null.

@@ -1,5 +1,5 @@
 // Open bugs that `bench/search_scenarios.py --ranges continuity` has found. Each test fails once its bug is fixed.
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 #include "sim/support/simulation_fixture.h"
 
@@ -119,26 +119,6 @@ TEST(ContinuitySeedTest, KnownIssueStallOfALoopCountsAsMissingMediaAfterASplit) 
     ]
   )";
   EXPECT_GT(count_defects(kText, "false_bounds"), 0);
-}
-
-TEST(ContinuitySeedTest, KnownIssueOmissionOnFillerIsNotReportedByItsDeadline) {
-  constexpr std::string_view kText = R"(
-    seed = 30009
-    duration_s = 24
-    stream = {bitrate_kbps = 300}
-    publisher = {site = "east", keeps_state = true}
-    encoder = [{action = "filler", at_s = 2, duration_s = 17}]
-    seeders = [
-      {name = "east_edge", site = "east", count = 3, upload_cap_mbps = 50},
-      {name = "west_edge", site = "west", count = 3, upload_cap_mbps = 50},
-    ]
-    viewers = [{name = "home", count = 3}]
-    faults = [
-      {at_s = 7.25, duration_s = 1.24, action = "kill", target = "east", count = "all"},
-      {at_s = 7.25, action = "kill", target = "west", count = "all"},
-    ]
-  )";
-  EXPECT_THAT(format_report_summary(simulate_scenario(kText).report), testing::HasSubstr("neither played"));
 }
 
 }  // namespace
