@@ -38,6 +38,31 @@ follows the viewer's join, is now one comparison of positions in `StartSelector`
 - **Timing a pipe's single write** marked a whole segment as late when SIGSTOP came directly after it. Only a write that is known to
   be incomplete is timed.
 
+## Late and missing reports
+
+All figures are simulated.
+
+**A removed sender's key.** A paused seeder keeps a connection whose close was lost, but the viewer discarded its key after 7 s, and
+with it the only Status that announced four segments. With seeders that run for 0.2 s of every 4.9 s, 4 of 200 seeds had a late report,
+and 3 with 0.3.0, so it was no regression of the cursor. No timeout is right for a pause. The viewer keeps the last 32 keys, and no seed fails.
+
+**Positions that are only lower bounds.** Of the continuity seeds 5,001 to 6,600, 14 had a segment without a timely report. The causes are
+read from their events, and only the first is confirmed by a fix.
+
+| cause | seeds | state |
+| --- | --- | --- |
+| A restarted publisher continues from its saved commit with a gap of unknown length, at a position that the viewer has passed. | 6039, 6375, 6567 | Fixed. |
+| The same, for a viewer that is paused during the successor's first segments. | 5422 | Open. |
+| On a loop, the gap's estimate is about 0, so the lost last segment of the old epoch counts as replaced. | 5710, 5948, 6374 | Open. |
+| A publisher ingests a backlog. The viewer dates it by that ingest time, and the checker by an earlier one. | 5294, 5511, 5990, 6336 | Open. |
+| After a restart of all servers, a segment is omitted as a possible copy. | 5248, 6540 | Open. |
+| All seeders fail in a split, and only the side that the viewer does not follow has announced the segment. | 5353 | Open. |
+
+The cursor now moves back to such a successor if its ingest time follows the cursor's. `classify_transition` still decides whether
+it plays. That alone cost each viewer a second segment: a loop's digests chain after whole iterations, so the next segment
+seemed to overlap the report. A segment is now contiguous only if no report lies before it. The search has 11 such seeds left, no new
+violation, and 19,715 skipped viewer-segments for 19,727 before (19,731 with the first change alone).
+
 ## Histories that give the same observations
 
 - **A32.** A segment of 320 ms and one of 1 s have the same descriptor, and the report is due before the commit. The skip has
