@@ -135,8 +135,8 @@ LinkTrace parse_link_trace(std::string_view text, std::string_view source_name) 
     if (start == std::string_view::npos) continue;
     if (std::exchange(is_first_row, false) && absl::ascii_isalpha(line[start])) continue;  // The names of the columns.
     if (const char* expectation = builder.add_row(parse_row(line))) {
-      throw UserError("{}:{}: the line is {:?}; expected {}", source_name, line_number, line.substr(0, kMaxQuotedSize),
-                      expectation);
+      throw UserError("{}:{}: the line is \"{}\"; expected {}", source_name, line_number,
+                      line.substr(0, kMaxQuotedSize), expectation);
     }
   }
   LinkTrace trace = builder.finish_trace();

@@ -241,7 +241,7 @@ Scenario parse_scenario(std::string_view toml_text, std::string_view source_name
 }
 
 Scenario load_scenario(const std::filesystem::path& path) {
-  if (!std::filesystem::is_regular_file(path)) throw UserError("scenario {:?} is not a file", path.string());
+  if (!std::filesystem::is_regular_file(path)) throw UserError("scenario \"{}\" is not a file", path.string());
   try {
     constexpr std::size_t kMaxScenarioSize = 4 << 20;  // Tens of thousands of faults fit.
     const std::string text = read_small_file(path, kMaxScenarioSize, path.string());

@@ -51,6 +51,7 @@ TEST(LinkTraceTest, ErrorNamesTheLineAndTheCause) {
            {"0 0\n1 5", "carries no data"},
            {"0 5\r\n1 five", "trace:2: the line is \"1 five\""},
            {"0;1,5", "trace:1:"},
+           {"\xF2\xF2\xF2\xF2\xF2\xF2\xF2\xF2\xF2", "trace:1:"},  // fmt 9 aborts if it escapes invalid UTF-8.
            {"0 5\n1 nan", "trace:2:"},
            {"0 5\n7", "as many columns"},
            {"2 5\n1 5", "does not decrease"},
