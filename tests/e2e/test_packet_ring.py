@@ -39,8 +39,8 @@ def test_frames_reach_ipv4_and_ipv6_viewers_behind_a_gateway(deployment, sample_
     sent, received = (dict(re.findall(r"(\w+) +(\d+)", machine.run_command("nstat", "-asz")))
                       for machine in (server, client))
     assert received["UdpInErrors"] == received["Udp6InErrors"] == received["IpInHdrErrors"] == "0"
-    # The server's IP layer sees only what it sends through its sockets.
-    assert int(received["Ip6InOctets"]) > 100_000 + int(sent["Ip6OutOctets"])
+    # The server's IP layer counts only what its sockets send. Traffic between its seeders counts in both directions.
+    assert int(received["Ip6InOctets"]) > 100_000 + int(sent["Ip6OutOctets"]) - int(sent["Ip6InOctets"])
     assert int(received["IpExtInOctets"]) > 1_000_000 + int(sent["IpExtOutOctets"]) - int(sent["IpExtInOctets"])
 
 
