@@ -837,6 +837,21 @@ TEST_F(ConstantRateTest, DuplicatedNullPacketsAreDiscarded) {
 
 // The fault turns one valid stream into the datagrams and arrival times of another. A receiver must deliver the second
 // unchanged, so it cannot report the fault of the first.
+// Expected failure: DuplicateFilter takes the later iterations for duplicates of the network.
+TEST_F(InputEvidenceTest, KnownIssueLoopOfUnderASecondIsDiscardedOnPlainUdp) {
+  constexpr Duration kPeriod = 800ms;
+  encode_until(kPeriod);
+  const Datagrams iteration = datagrams;
+  for (int index = 1; index < 10; ++index) {
+    for (const TimedDatagram& datagram : iteration) datagrams.emplace_back(datagram).time += index * kPeriod;
+  }
+  const Bytes media = ingest_datagrams(datagrams).join_media();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(media == join_datagrams(datagrams)), "join_datagrams");
+  const Bytes source = join_datagrams(datagrams);
+  add_rtp_headers(datagrams);
+  EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == source);
+}
+
 class UndetectableFaultTest : public InputEvidenceTest {
  protected:
   // Returns the datagrams so far.
