@@ -24,6 +24,8 @@ constexpr Duration kMinSevereDeficitDuration = 3s;
 // If failed seeders return sooner, `recovery` covers segments that a viewer that has yielded would resume too late for.
 constexpr Duration kSeederReturnTimeout = 5s;
 constexpr Duration kLagWindow = 3s;
+constexpr Duration kMaxStreamStateAge = 3s;  // What the default live delay leaves after a commit.
+constexpr Duration kMinStreamPollInterval = 500ms;
 
 // Whether it has used up half of the time from its segment's end to its deadline.
 bool is_download_late(TimePoint now, const Download& download, Duration segment_duration) {
@@ -44,6 +46,7 @@ bool is_mostly_fetched(const Download& download) {
 void AdmissionController::add_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome) {
   if (survey_time_ == kNever) survey_rtt_ = offer.rtt;
   welcome_source_ = offer.endpoint;
+  is_welcome_source_cpu_limited_ = welcome.load.is_cpu_limited;
   const bool is_refusal = welcome.retry_delay > 0ms;
   refusal_margin_ += is_refusal ? 1 : -1;
   if (is_refusal || (welcome.load.utilization > kMinFullUtilization && !welcome.load.is_draining)) {
@@ -92,15 +95,23 @@ bool AdmissionController::check_admission(TimePoint now, bool has_playout_begun)
     return fetcher_.is_playing() ? check_playing_viewer(now) : check_new_viewer(now, has_playout_begun);
   if (now >= retry_time_) {
     senders_.get_pool().send_probes(now, fetcher_, 1);
-    // Most candidates may be dead, and only a Welcome tells this viewer which segments to report as skipped.
-    if (senders_.get_state().subscription.has_played &&
-        now - senders_.get_contact().get_contact_time() > kMaxRetryDelay)
-      fetcher_.send_probe(now, welcome_source_, 0);
     // These apply only if no Welcome arrives.
     retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
     schedule_retry(now);
   }
+  poll_stream_state(now);
   return false;
+}
+
+// Only a Welcome tells a waiting viewer which segments to report as skipped, and that the stream has ended. Its retries
+// back off, may be lost, and may go to dead candidates.
+void AdmissionController::poll_stream_state(TimePoint now) {
+  // A seeder that lacks CPU time drops a crowd's Hellos on purpose.
+  if (is_welcome_source_cpu_limited_ && !senders_.get_state().subscription.has_played) return;
+  const Duration overdue_duration = now - senders_.get_contact().get_contact_time() - kMaxStreamStateAge;
+  if (overdue_duration < 0s || now < poll_time_) return;
+  fetcher_.send_probe(now, welcome_source_, 0);
+  poll_time_ = now + std::clamp(overdue_duration, kMinStreamPollInterval, kMaxRetryDelay);
 }
 
 bool AdmissionController::check_new_viewer(TimePoint now, bool has_playout_begun) {

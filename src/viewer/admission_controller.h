@@ -32,6 +32,7 @@ class AdmissionController {
   bool check_new_viewer(TimePoint now, bool has_playout_begun);
   bool check_playing_viewer(TimePoint now);
   bool check_lasting_deficit(TimePoint now);
+  void poll_stream_state(TimePoint now);
   void add_full_senders(TimePoint now);
   void discard_offers();
   void start_waiting(TimePoint now);
@@ -58,8 +59,10 @@ class AdmissionController {
   TimePoint restarting_seeder_time_ = kDistantPast;  // When one last offered no rate although it was not full.
   TimePoint yield_time_ = kNever;                    // When a playing viewer starts to wait, unless it finds grants.
   TimePoint retry_time_ = kNever;
+  TimePoint poll_time_ = kDistantPast;  // The earliest time of the next poll of `welcome_source_`.
   TimePoint waiting_start_time_ = kNever;
   Endpoint welcome_source_;  // Of the latest Welcome.
+  bool is_welcome_source_cpu_limited_ = false;
   Duration retry_delay_ = kMaxRetryDelay / 2;
   Duration survey_rtt_{};
   int refusal_margin_ = 0;  // Refusals minus other Welcomes, since the survey.
