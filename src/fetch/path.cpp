@@ -180,7 +180,8 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
     return;
   }
   has_announcements_ = state.needs_announcements;
-  Request request{.desired_rate = grant_.update_requested_rate(connection_->get_next_sequence()),
+  const bool is_cap_scarce = is_full() && !status_.load.is_cpu_limited;
+  Request request{.desired_rate = grant_.update_requested_rate(connection_->get_next_sequence(), is_cap_scarce),
                   .pacing_rate = state.pacing_rate,
                   .needs_status = is_poll,
                   .needs_announcements = state.needs_announcements,

@@ -25,7 +25,7 @@ class SenderGrant {
   void reset_rates(DataRate available_rate);
   void receive_status(const Status& status, DataRate upload_cap);
   // Returns the desired rate for the request with the number `sequence`.
-  DataRate update_requested_rate(std::uint32_t sequence);
+  DataRate update_requested_rate(std::uint32_t sequence, bool is_cap_scarce);
 
  private:
   DataRate desired_rate_;
