@@ -24,6 +24,11 @@ constexpr Duration kHistoryLifetimePerCandidate = 8s;
 constexpr Duration kMaxHistoryLifetime = 600s;
 constexpr Duration kMaxShortUseDuration = 60s;  // Each successive shorter use doubles the lifetime.
 constexpr double kNearerSiteRttRatio = 0.9;     // Jitter must not move a viewer between sites of equal distance.
+constexpr double kLargeCapRatio = 2;            // Of the largest cap of the seeders that refuse a waiting viewer.
+
+DataRate get_upload_cap(const Candidate& candidate) {
+  return std::max(candidate.record.upload_cap, candidate.offer.upload_cap);
+}
 
 }  // namespace
 
@@ -77,6 +82,9 @@ void CandidatePool::add_candidate(const MemberRecord& record, bool is_bootstrap)
 }
 
 void CandidatePool::update_record(Candidate& candidate, const MemberRecord& record) {
+  // The bootstrap list states no caps. A cap only orders probes, so it needs no verification.
+  if (candidate.is_bootstrap && candidate.is_verified && candidate.record.upload_cap == DataRate{})
+    candidate.record.upload_cap = record.upload_cap;
   const PoolTag expected_tag = candidate.record.pool_tag != 0 ? candidate.record.pool_tag : pool_tag_.value_or(0);
   if (record.pool_tag != expected_tag && record.issue_time > candidate.record.issue_time &&
       verify_record(record, verifier_))
@@ -179,18 +187,29 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
   if (needs_extra_probe) ++count;
   bool prefers_refusing =
       needs_extra_probe || (has_few_live_seeders && fetcher.is_playing() && shortage == Shortage::kRate && count > 1);
+  // Single probes would reach one large seeder among many small, full ones only once a minute.
+  DataRate refusing_cap;
+  if (count == 1 && !fetcher.is_playing()) {
+    for (const Candidate& each : candidates_) {
+      if (is_refusing(each)) refusing_cap = std::max(refusing_cap, get_upload_cap(each));
+    }
+  }
+  const auto is_larger = [&](const Candidate& each) { return get_upload_cap(each) > refusing_cap * kLargeCapRatio; };
+  bool prefers_larger = refusing_cap > DataRate{} && std::ranges::any_of(candidates_, is_larger);
+  if (prefers_larger) ++count;
   for (; count > 0; --count) {
     const auto get_priority = [&](const Candidate& candidate) {
       const bool is_excluded = candidate.probe_time == now || !candidate.is_eligible(now, shortage) ||
                                (probes_only_spares && !is_spare(candidate)) ||
                                (can_skip_senders && fetcher.find_path(candidate.get_endpoint()) != nullptr);
-      const bool is_preferred = prefers_refusing && is_refusing(candidate);
+      const bool is_preferred =
+          (prefers_refusing && is_refusing(candidate)) || (prefers_larger && is_larger(candidate));
       // The newest of those that were never probed may be a seeder that has just started.
       return std::tuple(is_excluded, !is_preferred, candidate.probe_time, candidate.is_remote);
     };
     const auto candidate = std::ranges::min_element(candidates_.rbegin(), candidates_.rend(), {}, get_priority);
     if (candidate == candidates_.rend() || std::get<0>(get_priority(*candidate))) return;
-    prefers_refusing = false;
+    prefers_refusing = prefers_larger = false;
     // A signature costs as much as 80 packets, so it is verified only before the address is first used.
     if (!candidate->is_verified && !verify_record(candidate->record, verifier_)) {
       candidates_.erase(std::next(candidate).base());

@@ -42,18 +42,14 @@ int count_skipping_viewers(const Scenario& scenario, TrueTime start_time) {
 }
 
 // Unlike count_skipping_viewers, this exempts no viewer.
-int count_shed_viewers(const Scenario& scenario, int max_skip_count) {
+void expect_no_shedding(const Scenario& scenario, int max_skip_count) {
   const SimulationResult result = simulate_scenario(scenario);
   const std::int64_t segment_count = (result.world.get_stream_duration() - 28s) / 1s;
-  int count = 0;
-  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer)
-    count += has_logged_refusal(result, viewer) ||
-             count_events<PlayedEvent>(result, viewer, 28s) < segment_count - max_skip_count;
-  return count;
-}
-
-void expect_no_shedding(const Scenario& scenario, int max_skip_count) {
-  EXPECT_EQ(count_shed_viewers(scenario, max_skip_count), 0) << "seed " << scenario.seed;
+  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer) {
+    SCOPED_TRACE(fmt::format("seed {}, viewer {}", scenario.seed, viewer));
+    EXPECT_FALSE(has_logged_refusal(result, viewer));
+    EXPECT_GE(count_events<PlayedEvent>(result, viewer, 28s), segment_count - max_skip_count);
+  }
 }
 
 TEST(FullPoolTest, AdmittedViewersPlayAndTheOthersWait) {
@@ -82,16 +78,12 @@ TEST(FullPoolTest, BurstOfTheBitrateShedsNoViewer) {
   }
 }
 
-// Expected failure, but not a strict one: the pool is exactly full, and sheds one viewer. See journal/packet-size.md.
-TEST(FullPoolTest, KnownIssueRestartOfOneSeederShedsAViewer) {
-  int shed_count = 0;
+TEST(FullPoolTest, RestartOfOneSeederShedsNoViewer) {
   for (const FaultAction action : {FaultAction::kStop, FaultAction::kKill}) {
     Scenario scenario = make_full_pool(1, 18);
     scenario.faults = {make_fault(35.3, action, "edge", 15)};
-    shed_count = std::max(shed_count, count_shed_viewers(scenario, 3));
+    expect_no_shedding(scenario, 3);
   }
-  ASSERT_LE(shed_count, 1);
-  if (shed_count > 0) GTEST_SKIP() << "expected failure: one viewer is shed";
 }
 
 TEST(FullPoolTest, KnownIssueEarlyViewersSkipLongAfterARiseOfTheBitrate) {
@@ -172,16 +164,13 @@ int count_unstarted_viewers_with_mixed_caps(int seed) {
   return count;
 }
 
-TEST(FullPoolTest, LargeSeederAdmitsViewersAlthoughManySmallSeedersAreFull) {
-  for (const int seed : {1, 2, 3}) EXPECT_EQ(count_unstarted_viewers_with_mixed_caps(seed), 0) << "seed " << seed;
+class MixedCapsTest : public testing::TestWithParam<int> {};
+
+TEST_P(MixedCapsTest, LargeSeederAdmitsViewersAlthoughManySmallSeedersAreFull) {
+  EXPECT_EQ(count_unstarted_viewers_with_mixed_caps(GetParam()), 0);
 }
 
-TEST(FullPoolTest, KnownIssueViewerWaitsAlthoughALargeSeederHasCapacity) {
-  int unstarted_count = 0;
-  for (int seed = 4; seed < 20 && unstarted_count == 0; ++seed)
-    unstarted_count = count_unstarted_viewers_with_mixed_caps(seed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unstarted_count, 0), "unstarted_count");
-}
+INSTANTIATE_TEST_SUITE_P(Seeds, MixedCapsTest, testing::Range(1, 20));
 
 TEST(FullPoolTest, LossOfSeedersAfterADropOfTheBitrateCausesNoSkip) {
   Scenario scenario = parse_scenario(R"(duration_s = 60
