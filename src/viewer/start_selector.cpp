@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "fetch/schedule/segment_selection.h"
+#include "viewer/rate_shares.h"
 
 namespace braidcast {
 namespace {
@@ -15,6 +16,7 @@ constexpr Duration kMaxStartupAge = 25s;           // Within the seeders' window
 constexpr Duration kMinBufferWithoutSurplus = 3s;  // What the default live delay leaves after a commit.
 constexpr Duration kMaxStartDelay = 2s;            // A viewer that is still behind by then would not gain by waiting.
 constexpr Duration kMaxStartDelayBeforeOmission = 3s;  // It then avoids a certain skip.
+constexpr Duration kMaxFullPoolStartDelay = 10s;       // From the first Welcome. It includes a few retries.
 
 // Whether no open sender has granted the requested rate, and their grants together do not carry the stream.
 bool has_insufficient_grants(const FetchState& state) {
@@ -137,6 +139,11 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
 bool StartSelector::is_premature(TimePoint now) const {
   const FetchState& state = fetcher_.get_state();
   if (!fetcher_.is_playing() && has_insufficient_grants(state)) return true;
+  // Grants that a full pool made late may complete the first segment, and leave too little time for the next.
+  const auto is_near_cap = [](const auto& path) { return path->is_full() && !path->get_status().load.is_cpu_limited; };
+  if (now - welcome_time_ < kMaxFullPoolStartDelay && state.paths.size() < kMinSenderCount &&
+      std::ranges::any_of(state.paths, is_near_cap) && !can_start_playing(now, state))
+    return true;
   const auto is_omitted = [&](const Download& download) {
     return download.is_abandoned && now < download.deadline && !download.has_all_parts();
   };
