@@ -59,4 +59,4 @@ On real processes, Firefox 140.9 played 18 and 19 segments in 20 s. Chromium and
 | Half of the CPU for 5 s | 0 of 16 | 7 of 16 | The same: 3 of 16. |
 
 The last three rows were measured at 0.3 us a packet. Those tests, and those of a pool that is exactly full, have less than 2% of margin, so some of them failed at 0.288 us too.
-Six are now expected failures, with their seeds and workloads unchanged. Try them again once a viewer costs 2% less.
+Five are expected failures, with their seeds and workloads unchanged; [full-pool-admission.md](full-pool-admission.md) covers the sixth. Try them again once a viewer costs 2% less.

@@ -1,0 +1,42 @@
+# Admission at a pool that is exactly full
+
+Wire version 4 made a viewer 0.6% larger, and several tests of full pools failed. Running each scenario on many seeds showed one
+regression and three older defects. All figures are simulated, and count failing seeds.
+
+| symptom | 0.3.0 | version 4 | fixed | cause and change |
+| --- | --- | --- | --- | --- |
+| The last of 32 viewers is refused. | 0 of 16 | 6 of 16 | 1 of 16, and it plays in time | Rate changes under 3% were not sent, so grants were stale. At a nearly full sender the tolerance is 0.5%. |
+| A waiting viewer has not finished 6 s after the end, in two scenarios. | 5 of 32 | 7 of 32 | 0 of 64 | Retries backed off to 6 s. It now also polls the last seeder that answered, after 3 s of silence. |
+| A viewer waits although a large seeder has capacity. | 3 of 16 | 2 of 16 | 0 of 48 | That seeder had not answered, and single probes cycled through the small ones. Each retry now also probes a larger seeder. |
+| A viewer with late grants skips its second segment. | 3 of 48 | 4 of 48 | 0 of 48 | It started without a forecast. With under four senders, one of them full, it now needs one for up to 10 s. |
+
+A viewer that has never played does not poll a seeder that lacks CPU time, so it can still learn of the end late.
+
+## Wrong guesses and rejected options
+
+- The first row looked like shedding at a seeder's restart, but the viewer was refused 13 s before the restart.
+- Sending only small decreases of a rate failed 0 of 16. It was rejected because it reserves the minimum of a noisy demand.
+- Probing the largest unanswered seeder first, for three probes only, still failed 3 of 48.
+- Counting a full sender's whole grant as its limit changed none of the four seeds of the last row: those viewers had whole grants.
+
+## Open: a restart of the whole pool at 91%
+
+`DoesNotCollapseAfterTheWholePoolRestarts` misses its 2,900 viewer-segments on 1 of 16 seeds, because lossy viewers start late. Its late
+skips follow the load: 68 to 87 with 0.3.0, 76 to 97 with 0.3.0 and caps that are 0.7% smaller, and 73 to 99 now, against a limit of 100.
+
+## Open: waiting viewers take the failover reserve
+
+In `KnownIssueWaitingViewersTakeTheFailoverReserve`, an early viewer skips on some seeds. A prototype kept a new viewer waiting while
+most of the caps in its Welcomes of the last 2 s were above a utilization limit.
+
+| version, 16 seeds | seeds with an early viewer's skip | shed viewers |
+| --- | --- | --- |
+| 0.3.0 | 2 | 118 |
+| version 4 | 2 | 124 |
+| with the polls, the 0.5% tolerance and the rejected probe order | 7 | 97 |
+| and the prototype at 92% | 0 | 11 |
+| at 91% | 0 | 7 |
+
+At 91%, about 110 viewers played at the end instead of 115, which matches the admission limit of 90%. The prototype is not kept, because
+its wait has no bound: playing viewers do not move to a new seeder with a worse path, so nobody would use that seeder. The untried
+bound is to wait only while every seeder with an offer has a process ID that the viewer first saw under 5 s ago.
