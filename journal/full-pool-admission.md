@@ -24,6 +24,11 @@ A viewer that has never played does not poll a seeder that lacks CPU time, so it
 `DoesNotCollapseAfterTheWholePoolRestarts` misses its 2,900 viewer-segments on 1 of 16 seeds, because lossy viewers start late. Its late
 skips follow the load: 68 to 87 with 0.3.0, 76 to 97 with 0.3.0 and caps that are 0.7% smaller, and 73 to 99 now, against a limit of 100.
 
+## Open: a restart of half of the pool at 75%
+
+The scenario of `KnownIssueWindowsSpreadTheBacklogOfABusyPool` breaks `recovery` on 0 of 32 seeds with 0.3.0, and on 1 of 32 both before and
+after these changes. They moved it from seed 23 to seed 4, which the test runs. The cause was not traced.
+
 ## Open: waiting viewers take the failover reserve
 
 In `KnownIssueWaitingViewersTakeTheFailoverReserve`, an early viewer skips on some seeds. A prototype kept a new viewer waiting while
@@ -33,6 +38,7 @@ most of the caps in its Welcomes of the last 2 s were above a utilization limit.
 | --- | --- | --- |
 | 0.3.0 | 2 | 118 |
 | version 4 | 2 | 124 |
+| with the four kept changes | 3 | 129 |
 | with the polls, the 0.5% tolerance and the rejected probe order | 7 | 97 |
 | and the prototype at 92% | 0 | 11 |
 | at 91% | 0 | 7 |
