@@ -82,6 +82,33 @@ repeated to 8 s omitted and reported exactly.
 - The code did not shrink. The five matchers had 1,261 lines, and their replacements have about 1,100, plus 130 in `protocol/`. Requirements 2 and 4
   keep the timestamp comparison in `succession.cpp`, and checkpoints, statuses and epoch states are new. `src/publisher` is larger than before.
 
+## Rejected: a tolerance of 12 s wherever the delay is unknown
+
+In this experiment, a successor without a declared delay, a proven lock in its predecessor's epoch or usable timestamps planned its break as for an
+ambiguous lock, with `kMaxCopyLag` in place of `kDatingTolerance`. The table counts simulated scenarios of `--ranges continuity`, with one checker.
+"Ambiguous" scenarios have a defect that the checker excuses. "Omitted" sums each scenario's skipped segments per viewer, of about 1 s each.
+
+| seeds | tolerance | repeats | false bounds | wide bounds | ambiguous | omitted |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30001 to 33000 | 750 ms, as built | 10 | 5 | 4 | 107 | 8,852 |
+| | 12 s | 9 | 4 | 119 | 56 | 11,142 |
+| | 12 s, maximum bound unchanged | 9 | 4 | 4 | 56 | 11,142 |
+| 70001 to 71000 | 750 ms, as built | 5 | 1 | 1 | 36 | 2,926 |
+| | 12 s | 4 | 0 | 50 | 20 | 3,635 |
+| | 12 s, maximum bound unchanged | 4 | 0 | 1 | 20 | 3,635 |
+
+The rule nearly halves the ambiguous scenarios, but omits a quarter more media and leaves 13 repeats where there were 15. Seeds 31884 and 32629 repeat only with it.
+Either publisher may be the late one, so true bounds are 24 s apart, and the checker permits about 15 s if the feeds have no lag. An unchanged
+maximum avoids that, but is false if the predecessor was the late one.
+
+Two extensions ran on seeds 30001 to 30350 and on 11 other failing seeds, where the rule alone leaves 8 repeats:
+
+- The same tolerance at a viewer, for every new timeline without timestamps, removed one (31578). In the 350 seeds, violations of recovery rose from 11 to 14.
+- Making every new lock on a known loop ambiguous unless the delay is declared removed no further repeat, and omitted 2% more.
+
+The guess that the tolerance of a break causes most remaining repeats was wrong, or the rule's condition misses them. They were not traced. The rule needs a known loop or missing
+timestamps, so the next suspect is a loop that no commit has shown yet, whose timestamps and single matches are still trusted.
+
 ## Histories that cannot be told apart
 
 - **A delay of whole iterations.** Both standbys get the same bytes at the same times; `UndeclaredDelayOfOneIterationGivesTheSameCommits` shows equal commits.
@@ -94,5 +121,5 @@ repeated to 8 s omitted and reported exactly.
 
 About one scenario in 200 of the search still repeats media. Of nine from seeds 50001 to 52000, seven have an undeclared delay of over 7 s on a feed without usable
 timestamps: a loop, filler or a still picture. There, a successor or a viewer that has compared no bytes trusts the declared delay. A guard of 12 s
-would end that, and would cost every plain restart on a slate 12 s. Signed RTP sequence numbers would cost nothing. The other two are a
+removed few such repeats (see above), and costs every plain restart on a slate 12 s. Signed RTP sequence numbers would cost nothing. The other two are a
 second of constant filler after two splits, and 233 ms of another encoder's pictures after a stall. `kEpochStride` still counts segments.
