@@ -98,6 +98,7 @@ ambiguous lock, with `kMaxCopyLag` in place of `kDatingTolerance`. The table cou
 | | 12 s, maximum bound unchanged | 4 | 0 | 1 | 20 | 3,635 |
 
 The rule nearly halves the ambiguous scenarios, but omits a quarter more media and leaves 13 repeats where there were 15. Seeds 31884 and 32629 repeat only with it.
+Counting excused repeats too, scenarios that violate integrity fall from 133 to 90 of the 4,000, so the trade deserves a second look.
 Either publisher may be the late one, so true bounds are 24 s apart, and the checker permits about 15 s if the feeds have no lag. An unchanged
 maximum avoids that, but is false if the predecessor was the late one.
 
