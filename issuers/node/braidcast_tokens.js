@@ -111,7 +111,9 @@ export class TokenIssuer {
    * Returns a fan's token, and its ID for "braidcast revoke". The options are those of "braidcast token".
    * @param {{expiresInS?: number, maxViewers?: number, streams?: string[]}} options
    */
-  issueToken({ expiresInS = 86400, maxViewers, streams, ...unknownOptions } = {}) {
+  issueToken(options = {}) {
+    if (typeof options !== 'object') throw new Error(`options is a ${typeof options}; expected an object`);
+    const { expiresInS = 86400, maxViewers, streams, ...unknownOptions } = options;
     const [unknownName] = Object.keys(unknownOptions);
     if (unknownName) throw new Error(`unexpected option ${unknownName}; expected expiresInS, maxViewers or streams`);
     checkInteger('expiresInS', expiresInS, MAX_LIFETIME_S);

@@ -83,6 +83,12 @@ def test_module_refuses_bad_input_without_quoting_a_key(deployment, key_paths, l
         assert cause in re.search(r"^\w*Error: .*", result.stderr, re.MULTILINE)[0]
 
 
+def test_node_module_refuses_a_lifetime_in_place_of_its_options(key_paths):
+    result = subprocess.run(COMMANDS["node"], input=json.dumps([key_paths["all"].read_text(), 3600]), text=True,
+                            capture_output=True, cwd=REPOSITORY / "issuers" / "node")
+    assert result.stdout == "" and "Error: options is a number; expected an object" in result.stderr
+
+
 def test_token_of_each_module_plays_until_its_id_is_revoked(deployment, publisher):
     viewers = {}
     for language in COMMANDS:
