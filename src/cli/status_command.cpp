@@ -112,7 +112,10 @@ int run_status_command(const StatusOptions& options) {
     return kExitSuccess;
   }
   if (const auto& refusal = survey.get_node().get_refusal()) {
-    log_error("a seeder refused the survey: {}", describe_refusal(*refusal));
+    const bool lacks_default_stream = refusal->reason == Refusal::Reason::kUnknownStream && !options.access.stream_name;
+    log_error("a seeder refused the survey: {}",
+              lacks_default_stream ? "it carries only named streams; select a running one with --stream"
+                                   : describe_refusal(*refusal));
   } else {
     log_error("no seeder answered within {} s; the first bootstrap address is {}", options.duration_s,
               format_endpoint(access.bootstrap_seeders.front()));

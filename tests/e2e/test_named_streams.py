@@ -1,6 +1,8 @@
 """One pool of real processes with several named streams."""
 import re
 
+import pytest
+
 from processes import allocate_address, fetch_metrics, fetch_url, run_braidcast, wait_until
 
 
@@ -69,3 +71,20 @@ def test_commands_name_a_missing_or_misplaced_address_list(deployment, sample_pa
     assert "need a key from stream-key" in read_error("publish", deployment.publisher_key_path, "--input", sample_path,
                                                       "--seeders", allocate_address())
     assert "--publisher or --peers" in read_error("seed", deployment.seeder_key_path, "--upload-cap-mbps", 10)
+
+
+def run_status(deployment, *arguments):
+    return run_braidcast("status", "--token-file", deployment.token_path, "--seeders", deployment.seeders[0].address,
+                         "--duration-s", 1, *arguments)
+
+
+def test_status_names_the_stream_option_if_the_pool_has_no_default_stream(deployment):
+    start_pool(deployment)
+    assert "select a running one with --stream" in run_status(deployment).stderr
+    assert "no stream of that name" in run_status(deployment, "--stream", "league/a").stderr
+
+
+@pytest.mark.xfail(reason="the survey uses a viewer's handshake, which names a stream", strict=True)
+def test_status_lists_a_pool_without_a_stream(deployment):
+    start_pool(deployment)
+    assert run_status(deployment).returncode == 0

@@ -1,6 +1,9 @@
 """`publish --input rtmp://`, with ffmpeg as the encoder."""
 import signal
 import socket
+from contextlib import ExitStack
+
+import pytest
 
 from players import compute_frame_checksums, start_encoder
 from processes import allocate_address, wait_until
@@ -54,3 +57,14 @@ def test_reconnection_beside_a_silent_connection_is_a_reported_gap(deployment, s
     assert compute_frame_checksums(viewer.output_path)[-len(expected):] == expected
     assert sum(event["duration_ms"] for event in viewer.read_events("skipped")) >= 2900
     assert viewer.read_events("gap")
+
+
+@pytest.mark.xfail(reason="libavformat closes its listener after each connection", raises=ConnectionError, strict=False)
+def test_accepts_simultaneous_connections(deployment):
+    host, port = start_rtmp_publisher(deployment)[2].split(":")
+    rtmp_version, handshake_size = b"\x03", 1536
+    with ExitStack() as stack:
+        connections = [stack.enter_context(socket.create_connection((host, int(port)), 30)) for _ in range(6)]
+        for connection in connections:
+            connection.sendall(rtmp_version + bytes(handshake_size))
+            assert connection.recv(1) == rtmp_version

@@ -111,6 +111,14 @@ TEST_F(NamedStreamTest, StandbyTakesOverAfterTheBootstrapSeedersHaveFailed) {
   EXPECT_THAT(get_observations(kSeederCount).log, testing::Not(HasSubstr("removed")));
 }
 
+TEST_F(NamedStreamTest, KnownIssueFirstStreamDoesNotStartAfterTheBootstrapPeerHasFailed) {
+  advance_time(20s);
+  kill_node(1);
+  publish_stream(0, 'a', make_stream_key("league/a"));
+  advance_time(12s);
+  EXPECT_GT(get_publisher(0).published_count, 0);
+}
+
 TEST_F(NamedStreamTest, StreamSurvivesARollingRestartAndThenARestartOfAllSeeders) {
   publish_stream(0, 'a', make_stream_key("league/a"));
   watch_stream(0, "league/a");
