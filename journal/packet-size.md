@@ -59,4 +59,26 @@ On real processes, Firefox 140.9 played 18 and 19 segments in 20 s. Chromium and
 | Half of the CPU for 5 s | 0 of 16 | 7 of 16 | The same: 3 of 16. |
 
 The last three rows were measured at 0.3 us a packet. Those tests, and those of a pool that is exactly full, have less than 2% of margin, so some of them failed at 0.288 us too.
-Five are expected failures, with their seeds and workloads unchanged; [full-pool-admission.md](full-pool-admission.md) covers the sixth. Try them again once a viewer costs 2% less.
+[full-pool-admission.md](full-pool-admission.md) covers the full pool.
+
+## Recovering the CPU margin
+
+Simulated, at 0.3 us a packet. A lossy viewer causes 11.5 sent and 6.5 received messages a second, about as many as with 0.3.0.
+No constant still assumed 52 packets. Each option ran alone on seeds 1 to 6, which is too few to rank the small effects.
+
+| option | utilization before a 2 s stall | violations after it | utilization before half of the CPU is lost | late skips after it |
+| --- | --- | --- | --- | --- |
+| None | 0.845 | 64 | 0.856 | 10 |
+| **Ranges of three bursts instead of two in a CPU backlog** | 0.839 | 44 | 0.859 | 5 |
+| **A CPU-limited seeder fills a burst with later jobs that fit** | 0.845 | 48 | 0.853 | 0 |
+| **Routine probes at half the rate while senders are CPU-limited** | 0.836 | 65 | 0.847 | 0 |
+| Ranges of at least one full burst at CPU-limited senders | 0.845 | 90 | 0.855 | 5 |
+| The next segment fills a segment's last burst in a backlog | 0.845 | 64 | 0.854 | 2 |
+| A longer wait for the part that fills a burst | 0.841 | 1,076 | 0.844 | 0 |
+| All six | 0.828 | 105 | 0.833 | 0 |
+
+The three in bold stayed, and together give 0.828 in the first column. The longer wait saves the most on clean links, but one seed had 1,036 violations,
+whose cause was not examined. Fewer probes halve the valid offers that a viewer holds in a large pool; that cost was not measured.
+
+The three tests of faults on a shared core are regular tests again. Two remain expected failures. After half of the CPU is lost, seed 8 has one late skip.
+The crowd on one core keeps over 850 viewers again with its seed, but the early viewers now skip 2 segments with that seed, and none with seeds 2 to 8.

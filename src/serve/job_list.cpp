@@ -109,6 +109,8 @@ BurstPlan JobList::plan_burst(TimePoint now, const SegmentWindow& window, int ma
       const int packet_count = std::popcount(job.packets);
       const int allowed_count = std::min(max_packet_count - plan.packet_count, count_due_packets(now, job));
       if (packet_count > allowed_count) {
+        // A later, smaller job that fits would otherwise cost the CPU a burst of its own.
+        if (!plan.job_indexes.empty() && is_cpu_bound) continue;
         if (!plan.job_indexes.empty()) break;
         return {.selections = {{part, select_lowest_packets(job.packets, allowed_count)}},
                 .packet_count = allowed_count,

@@ -218,10 +218,12 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
     candidate->is_verified = true;
     candidate->probe_time = now;
     if (++candidate->unanswered_probe_count > kRetryProbeCount) candidate->offer = {};
+    // Monitoring derives the duration of a probe cycle from this.
+    const std::size_t cycle_size = candidates_.size() * get_probe_interval_factor(fetcher.get_state());
     // One sample of members at a time is enough, and a full seeder has no capacity for more.
     fetcher.send_probe(now, candidate->get_endpoint(),
                        fetcher.is_playing() ? std::exchange(member_count, 0) : member_count,
-                       static_cast<std::uint16_t>(fetcher.is_playing() && !has_sessions_ ? candidates_.size() : 0));
+                       static_cast<std::uint16_t>(fetcher.is_playing() && !has_sessions_ ? cycle_size : 0));
   }
 }
 

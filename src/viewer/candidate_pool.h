@@ -43,6 +43,10 @@ class CandidatePool {
 
   // The previous bootstrap seeders become ordinary candidates.
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
+  // Routine probes are less frequent while the senders lack CPU time, unless they are the keep-alives of sessions.
+  [[nodiscard]] int get_probe_interval_factor(const FetchState& state) const {
+    return state.pool_delay > 0ms && !has_sessions_ ? 2 : 1;
+  }
   // Whether the sender of `welcome` is the seeder that the viewer knows at that address, and not one of another pool.
   // `contact_time` is when any seeder last answered.
   bool accept_pool_tag(TimePoint now, const Endpoint& source, const Welcome& welcome, TimePoint contact_time);

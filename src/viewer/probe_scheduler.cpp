@@ -73,8 +73,8 @@ void ProbeScheduler::send_probes(TimePoint now, bool is_urgent, bool needs_grant
     senders_.get_pool().send_probes(now, senders_.get_fetcher(),
                                     budget_.take_probes(now, probe_count, now - urgency_start_time_), shortage);
   } else if (now >= probe_time_) {
-    probe_time_ =
-        now + scale_duration(kProbeInterval, random_.draw_between(0.5, 1.5) / (state.policy.hysteresis ? 1 : 5));
+    const Duration interval = kProbeInterval * senders_.get_pool().get_probe_interval_factor(state);
+    probe_time_ = now + scale_duration(interval, random_.draw_between(0.5, 1.5) / (state.policy.hysteresis ? 1 : 5));
     if (now < epoch_search_end_time_ && state.subscription.newest_epoch < searched_epoch_)
       probe_time_ = now + kEpochSearchInterval;
     senders_.get_pool().send_probes(now, senders_.get_fetcher(), 1);

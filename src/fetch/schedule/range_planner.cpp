@@ -18,6 +18,7 @@ constexpr Duration kUrgentCycleDuration = 160ms;
 constexpr double kScarceLinkHeadroom = 1.6;  // Below this, the period that a lost request leaves unused is missed.
 constexpr Duration kPhaseSpread = 125ms;     // The time between two full bursts.
 constexpr Duration kMaxPartWait = 180ms;     // For one more part, so that a burst is full.
+constexpr int kBacklogRangeBurstCount = 3;   // The shortest range while the senders have a CPU backlog.
 // With more loss, most turns carry repairs, so a standing job would save no request.
 constexpr double kMaxStandingJobLoss = 0.002;
 // Of a buffering link's time. What is queued cannot be recalled if the link fades further.
@@ -86,7 +87,7 @@ bool RangePlanner::request_range(const SchedulingPass& pass, const Turn& turn) {
   // Short bursts cost a narrow link more Statuses, and measure it worse.
   int min_size = headroom < kScarceLinkHeadroom ? bursts_.get_max_packet_count() : BurstSizer::kMinBurstSize;
   // A request for each burst would take half of the CPU time that drains the backlog.
-  if (has_cpu_backlog(state_)) min_size = 2 * kMaxBurstPacketCount;
+  if (has_cpu_backlog(state_)) min_size = kBacklogRangeBurstCount * kMaxBurstPacketCount;
   const int range_size = std::clamp(static_cast<int>(turn.sender->share_rate * cycle_duration / kMaxIpPacketSize),
                                     std::min(min_size, turn.sender->max_range_size), turn.sender->max_range_size);
   const bool has_standing_jobs = cycle_duration == kMaxCycleDuration && range_size < turn.sender->max_range_size &&

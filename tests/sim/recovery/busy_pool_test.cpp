@@ -58,7 +58,12 @@ INSTANTIATE_TEST_SUITE_P(Cases, BusyPoolTest,
                          testing::Values(PoolFaultCase{.name = "TwoStalls",
                                                        .fault_keys = R"(action = "pause", duration_s = 1.2},
             {at_s = 16.5, target = "edge", count = "all", action = "pause", duration_s = 1.2)",
-                                                       .seed_count = 1}),
+                                                       .seed_count = 1},
+                                         PoolFaultCase{"StallOnASharedCore", kSharedCoreKeys, 860, kStallKeys},
+                                         PoolFaultCase{"RestartOnASharedCore", kSharedCoreKeys, 860, kRestartKeys},
+                                         PoolFaultCase{"LongStallOnASharedCore",
+                                                       "count = 6, cpu_cores = 0.15, cpu_share_percent = 16.67", 290,
+                                                       kLongStallKeys}),
                          testing::PrintToStringParamName());
 
 class KnownIssueBusyPoolTest : public testing::TestWithParam<PoolFaultCase> {};
@@ -79,31 +84,26 @@ TEST_P(KnownIssueBusyPoolTest, FaultOfAllSeedersCanBreakAPromise) {
   EXPECT_FALSE(GetParam().is_strict) << "no seed violates a promise";
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Cases, KnownIssueBusyPoolTest,
-    testing::Values(PoolFaultCase{.name = "Stall", .fault_keys = kStallKeys},
-                    PoolFaultCase{.name = "LongStall", .fault_keys = kLongStallKeys},
-                    PoolFaultCase{"StallOnASharedCore", kSharedCoreKeys, 860, kStallKeys},
-                    PoolFaultCase{"RestartOnASharedCoreWithTheFirstSeeds", kSharedCoreKeys, 860, kRestartKeys},
-                    PoolFaultCase{"LongStallOnASharedCore", "count = 6, cpu_cores = 0.15, cpu_share_percent = 16.67",
-                                  290, kLongStallKeys},
-                    PoolFaultCase{.name = "RestartOnASharedCore",
-                                  .seeder_keys = kSharedCoreKeys,
-                                  .viewer_count = 860,
-                                  .fault_keys = kRestartKeys,
-                                  .first_seed = 9},
-                    PoolFaultCase{.name = "Restart",
-                                  .fault_keys = kRestartKeys,
-                                  .max_recovery_count = 450 * 4,
-                                  .max_replication_count = 5,
-                                  .is_strict = true},
-                    PoolFaultCase{.name = "ReplicationAfterARestart",
-                                  .viewer_count = 360,
-                                  .fault_keys = kRestartKeys,
-                                  .min_utilization = 0.45,
-                                  .max_recovery_count = 18 * 4,
-                                  .max_replication_count = 5}),
-    testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Cases, KnownIssueBusyPoolTest,
+                         testing::Values(PoolFaultCase{.name = "Stall", .fault_keys = kStallKeys},
+                                         PoolFaultCase{.name = "LongStall", .fault_keys = kLongStallKeys},
+                                         PoolFaultCase{.name = "RestartOnASharedCore",
+                                                       .seeder_keys = kSharedCoreKeys,
+                                                       .viewer_count = 860,
+                                                       .fault_keys = kRestartKeys,
+                                                       .first_seed = 9},
+                                         PoolFaultCase{.name = "Restart",
+                                                       .fault_keys = kRestartKeys,
+                                                       .max_recovery_count = 450 * 4,
+                                                       .max_replication_count = 5,
+                                                       .is_strict = true},
+                                         PoolFaultCase{.name = "ReplicationAfterARestart",
+                                                       .viewer_count = 360,
+                                                       .fault_keys = kRestartKeys,
+                                                       .min_utilization = 0.45,
+                                                       .max_recovery_count = 18 * 4,
+                                                       .max_replication_count = 5}),
+                         testing::PrintToStringParamName());
 
 class CpuShortageTest : public testing::TestWithParam<int> {};
 
