@@ -82,3 +82,17 @@ whose cause was not examined. Fewer probes halve the valid offers that a viewer 
 
 The three tests of faults on a shared core are regular tests again. Two remain expected failures. After half of the CPU is lost, seed 8 has one late skip.
 The crowd on one core keeps over 850 viewers again with its seed, but the early viewers now skip 2 segments with that seed, and none with seeds 2 to 8.
+
+The final build on seeds 1 to 16 follows. The options were chosen on seeds 1 to 8.
+
+| scenario | failing seeds |
+| --- | --- |
+| A stall of 1 s on a shared core | 0 |
+| A restart there | 2 |
+| A stall of 2 s there | 1 |
+| Half of the CPU for 5 s | 2 |
+| A stall of 2 s at 83% utilization | All 16, and 4 exceed the 12 violations that its expected failure allows. |
+| A stall of 2 s at 39% utilization | 4, with one skip each |
+| The crowd on one core | 8 keep only 844 to 850 viewers, and in 1 the early viewers skip. |
+
+The tests of the last three scenarios therefore depend on their seeds.
