@@ -1,4 +1,4 @@
-"""Expected failures of the browser viewer. README.md describes them."""
+"""Expected failures of the browser viewer. docs/known-issues.md describes them."""
 import socket
 import subprocess
 import time

@@ -1,4 +1,4 @@
-// Open bugs, as expected failures. Each test fails once its bug is fixed: then remove it from README.md's known issues.
+// Open bugs, as expected failures. Each test fails once its bug is fixed: then remove it from docs/known-issues.md.
 #include <gtest/gtest-spi.h>
 
 #include "sim/support/lying_seeder.h"
