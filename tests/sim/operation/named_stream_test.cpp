@@ -1,6 +1,7 @@
 // One pool with several named streams.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/support/node_network.h"
 
@@ -116,7 +117,7 @@ TEST_F(NamedStreamTest, KnownIssueFirstStreamDoesNotStartAfterTheBootstrapPeerHa
   kill_node(1);
   publish_stream(0, 'a', make_stream_key("league/a"));
   advance_time(12s);
-  EXPECT_GT(get_publisher(0).published_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_publisher(0).published_count, 0), "published_count");
 }
 
 TEST_F(NamedStreamTest, StreamSurvivesARollingRestartAndThenARestartOfAllSeeders) {
