@@ -96,3 +96,19 @@ The final build on seeds 1 to 16 follows. The options were chosen on seeds 1 to 
 | The crowd on one core | 8 keep only 844 to 850 viewers, and in 1 the early viewers skip. |
 
 The tests of the last three scenarios therefore depend on their seeds.
+
+## The cost on real processes
+
+One Zen 3 machine, three alternating runs, no skip in any:
+
+```sh
+bench/capacity.py --systems braidcast braidcast-match --repeats 1 --viewers 2500 --duration-s 15 --client-core-count 16
+```
+
+| viewers per seeder core | 8cdb8fd | ad2ddd3 | medians |
+| --- | --- | --- | --- |
+| clean links | 5,419; 5,488; 5,016 | 4,964; 5,204; 4,842 | -8.4% |
+| the links of `match` | 4,245; 4,558; 4,063 | 4,206; 4,256; 4,672 | +0.3% |
+
+On clean links that is more than the model's 3% and than the 4.5% of additional packets. The runs of one commit span up to 12%, and
+the second commit also has the dispatch by stream and the new framing, so the size's own share is not isolated.
