@@ -186,16 +186,41 @@ only check of a restart with close timestamps. The first two rows are new expect
 | A25 without any state had lost its test, and the random publishers no longer drew a live feed after a file. | Restored, the first as a proof and the second for two publishers. A file after a live feed stays out, by requirement 5. |
 | Five tests that played every iteration of a loop across a split became `SplitLoopTest`. | Laxer: up to 13 s are omitted, because the other side may be an iteration late. The 100 ms check of the skipped sum had gone too, and is restored. |
 | A standby's undeclared 2 s delay on a loop had to be exact. | Laxer: it costs a reported omission. Choosing the closest iteration was the guess behind A4. |
-| `LaterCopyOfAWholeLoopedFeedKeepsItsIteration` declares its delay. | Laxer: undeclared, this input now repeats an iteration without an event. It equals a copy 200 ms late whose path comes up one iteration late. |
+| `LaterCopyOfAWholeLoopedFeedKeepsItsIteration` declares its delay, as `DeclaredDelayOfWholeIterationsKeepsTheIteration`. | Laxer: undeclared, this input now repeats an iteration without an event. It equals a copy 200 ms late whose path comes up one iteration late. |
 | Seven tests required a clip that is sent again within 12 s to play whole. | Laxer, by requirement 3. Their replacements check the exact media and the bounds. |
 | check_alerts.py took `SeederAvoided` for `SeederLinkLossy`, and let it fire for good. | Restored. The script has not been run since, and had failed on this machine before, also with 0.3.0. |
 | The new continuity check excused any undeclared delay on a loop across a pool restart. The audit's `late_copy` permitted three lost segments. | The exemption is removed, and the audit permits one. |
 | The new check's limits on the width of a gap were widened after the product exceeded them. | Accepted, with the histories in [continuity-checks.md](continuity-checks.md). They are loose: about 30 s for one unproven takeover by a late copy of a loop. The older scenarios keep every former check. |
 | The simulator's `packet_us` fell from 0.3 to 0.288 after the CPU tests had failed with smaller packets. | Restored. The loop that justified it cost 0.11 us a packet and never segmented a burst, so it covered under 40% of the constant. |
-| Six fault tests of full pools then became expected failures: three cases of `BusyPoolTest` on a shared core, `CpuShortageTest`, the crowd of `CpuOverloadTest`, and the restart of one seeder in `FullPoolTest`. | Laxer, and a regression from 0.3.0; see [packet-size.md](packet-size.md). Their seeds and workloads are unchanged, and each bounds its failure. None fails when its bug is fixed. |
-| Seven tests of `ContinuitySeedTest` and one of a deep fade are new expected failures. | Accepted: they have new inputs, and replace no passing test. Those of `ContinuitySeedTest` do not bound the defect. |
+| Six fault tests of full pools then became expected failures: three cases of `BusyPoolTest` on a shared core, `CpuShortageTest`, the crowd of `CpuOverloadTest`, and the restart of one seeder in `FullPoolTest`. | Four are restored, with the assertions, seeds and workloads of 0.3.0. `CpuShortageTest` and the crowd stay laxer, as listed below; see [packet-size.md](packet-size.md). |
+| Seven tests of `ContinuitySeedTest` and one of a deep fade are new expected failures. | Accepted: they have new inputs, and replace no passing test. One has since been fixed. The six that remain in `ContinuitySeedTest` do not bound the defect. |
 | The message fuzzer accepts an encoding that is a subsequence of its input. | Restored: that accepted overlong integers and trailing bytes. Only whole unknown extensions may differ. |
 | The simulator charges successive equal messages as one send, which A57's test needs. | Accepted: `SendBatch` does that, and has a test on real sockets. |
 | `RestorationBound` counts over 200 steps as overdue, not 200. | As strict: it rounds each end up, and a test compares its count with the checker's. |
-| B22's expected failure searches seeds 4 to 19. | Stricter: its former seed must now pass. |
+| `MixedCapsTest` replaces `KnownIssueViewerWaitsAlthoughALargeSeederHasCapacity` and its regular counterpart. | Stricter: seeds 1 to 19 must pass, where 0.3.0 required seeds 2 and 3. |
 | Offsets, sizes and rates follow the new packet format, and fixtures sign the new commit fields. The tests of deleted classes are ported. | As strict. The tests of the revocation text writer's repairs went with that writer. |
+
+### Changes from 7ec7b3a to a0cc88c
+
+A model that wrote none of them judged these by reading, and ran nothing. No scenario file, search or checker changed. The counts of failing seeds are those of
+[packet-size.md](packet-size.md) and [full-pool-admission.md](full-pool-admission.md).
+
+Besides the continuity tests that are laxer above, three fault tests remain weaker than in 0.3.0 (8cdb8fd). Each keeps its seeds and workload, is a
+[known issue](../docs/known-issues.md), and does not fail when its bug is fixed.
+
+| test | 0.3.0 required | it now permits |
+| --- | --- | --- |
+| `CpuShortageTest.KnownIssueShedViewersPlayEachSegmentThatBeginsOverASecondAfterItsEnd` | No skip of those segments. | 8 skips of the first one on each of eight seeds, although only seed 8 has one. |
+| `CpuOverloadTest.KnownIssueCrowdThatIdleSeedersOfOneCoreAdmitIsShedAgain` | Over 850 viewers play, and no early viewer skips. | 2 skips of early viewers. 2255d05 restored the first assertion and relaxed the second, which had held until then. |
+| `MassFailoverTest.KnownIssueWindowsSpreadTheBacklogOfABusyPool` | No violation on four seeds, and under 20 skips. | Since 45b34ec, one seed may break `recovery`, bounded only by the unchanged skip limit. The test does not require that violation, so it also accepts a report that fails on `exceeded_limits`. |
+
+| what had changed | verdict |
+| --- | --- |
+| Three cases of `BusyPoolTest` on a shared core and `RestartOfOneSeederShedsNoViewer` are regular tests again. | Restored. The CPU fix was chosen on the seeds that `BusyPoolTest` runs; of seeds 1 to 16, its restart still fails on two and its long stall on one. |
+| `LongStall` in `KnownIssueBusyPoolTest` is unchanged. | As strict, but it stops at its first failing seed, which is seed 1. That hides the 4 of 16 seeds that exceed its 12 violations. |
+| `OmissionOnFillerIsReportedByItsDeadline` replaces an expected failure of `ContinuitySeedTest`. | Stricter: the same scenario must keep `deadline`, with at most 12 skips. Like the other new regular test of `SuccessorReportTest`, it checks no other promise. |
+| Two tests of `SuccessorReportTest`, and those of a short loop on plain UDP, a failed bootstrap peer and `status` without a stream, are new expected failures. | Accepted: they replace no passing test, and each fails once its bug is fixed. None bounds its defect, and that of `status` accepts any exception, also of its setup. |
+| `test_accepts_simultaneous_connections` is a new expected failure. | Accepted: it is not strict, but accepts only `ConnectionError`. |
+| The packet ring's IPv6 check subtracts the octets that the server received. | A lower threshold, because the former one wrongly counted traffic between seeders. It now has the form of the IPv4 check. Its author reports that it still fails without the ring. |
+| browser/.clang-tidy disables `bugprone-exception-escape` and `bugprone-dynamic-static-initializers`. | Laxer than 0.3.0 for the three sources in browser/, whose build has neither unwinding nor threads. The shared sources keep both checks. |
+| Two errors of the testbed no longer escape the text that they quote. | As strict: the test of trace errors keeps its cases, and gains one of invalid UTF-8. |

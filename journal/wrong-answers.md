@@ -6,18 +6,19 @@ A model that wrote none of the fixes checked that each test below exists and cov
 | outcome | meaning | A rows | W rows |
 | --- | --- | --- | --- |
 | Fixed | The answer is right. | 26 | 11 |
-| Reported | The loss remains, and an event states it with true bounds. | 10 | 0 |
+| Reported | The loss remains, and an event states it with true bounds. | 9 | 0 |
 | Ambiguous | Two histories give the same observations and need different answers. "Argued" means that no test compares the two. | 15 | 0 |
-| Open | Some case is still wrong without such a proof, even if the recorded case is fixed. | 6 | 0 |
+| Open | Some case is still wrong without such a proof, even if the recorded case is fixed. | 7 | 0 |
 
 A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms`. Tests whose names have `KnownIssue` are expected failures.
 [weakened-tests.md](weakened-tests.md#the-continuity-redesign) lists what the fixes made worse.
+[docs/known-issues.md](../docs/known-issues.md) lists the open bugs, including those that were found later and have no row here.
 
 | ID | bug | outcome | regression test or proof |
 | --- | --- | --- | --- |
 | A1 | A sender's reconnection on a loop omits an iteration without a report. | Reported | The iteration is still omitted, because a copy that is one iteration late sends the same datagrams. Until the loop has repeated once, the estimate is 0 and only the bounds are right. `ReconnectionEqualsACopyThatIsOneIterationLateAndIsReported` |
 | A2 | An outage of a loop is reported without its whole iterations. | Fixed | `OutageIncludesItsWholeIterations` |
-| A3 | A publisher's restart on a loop omits an iteration without a report. | Reported | The skipped sum is within 100 ms. In the first iteration, only the bounds are right. `RestartOnALoopedFeedReportsWhatItOmits` |
+| A3 | A publisher's restart on a loop omits an iteration without a report. | Open | If all servers restart too, a segment can have no `skipped` event, or a late one: `KnownIssueLastSegmentBeforeARestartOnALoopIsNotReported`, `KnownIssueSegmentOfASuccessorsBacklogIsReportedLate`. The recorded case is reported, with a skipped sum within 100 ms. In the first iteration, only the bounds are right. `RestartOnALoopedFeedReportsWhatItOmits` |
 | A4 | A lagging standby on a loop repeats or omits an iteration. | Open | An undeclared delay can still repeat media, even without a fault, or give false bounds: `KnownIssueLateCopyOfALoopRepeatsAnIterationAtATakeover`, `KnownIssueLateCopyOfALoopRepeatsMediaAtTheEndOfTheStream`, `KnownIssueLateCopyOfALoopHasAFalseBoundAfterASplit`. A declared delay is exact: `DeclaredDelayOfWholeIterationsKeepsTheIteration`. An undeclared one is usually reported: `StandbyWithAnUndeclaredDelayOnALoopRepeatsNothingAndReportsTrueBounds`. Within 750 ms of whole iterations it is ambiguous, and repeats them **without an event**: `UndeclaredDelayOfOneIterationGivesTheSameCommits` |
 | A5 | A new publisher discards a clip that is sent again within 12 s. | Reported | The input is also that of a copy 11 s late, and the bounds cover both. `OmissionOfAClipThatIsSentAgainWithinTheLagOfACopyIsReported` |
 | A6 | A clip that is sent again without its first datagram is discarded. | Reported | Its datagrams are those of a late copy. `SenderThatStartsAtTheRestartRepeatsNothingAndIsReported`, `RestartWithTheSameClipOmitsAndReportsWhatWasPublished` |
