@@ -74,3 +74,10 @@ checks only that the successor does not begin with published media.
 The model restates how a successor combines these functions, and the real planner has more cases. It was clean while the search
 still found repetitions, nearly all after a restart of all servers, at the end of a stream, or in a second takeover, none of which it has.
 The search is the stronger tool.
+
+## Fresh seeds at a0cc88c
+
+`bench/search_scenarios.py --ranges continuity --first-seed 900001 --count 1000`, simulated, checked the bounds of 3,263 gaps.
+No scenario has an unreported loss. Seeds 900875 and 900977 repeat media, and 900558 and 900977 report a false bound. Another 37 have a
+defect on an input that counts as ambiguous. 44 break `recovery`, 18 `deadline` and 10 `live_edge`, which were not traced.
+In ten, later media has lower numbers.
