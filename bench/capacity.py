@@ -7,7 +7,8 @@ import shlex
 from dataclasses import asdict
 from functools import partial
 
-from fanout.braidcast import MATCH_ARGUMENTS, start_braidcast
+from fanout.braidcast import CLEAN_ARGUMENTS, MATCH_ARGUMENTS, start_braidcast
+from fanout.links import CLEAN_LINKS, MATCH_LINKS
 from fanout.nginx import start_nginx
 from fanout.roofline import start_roofline
 from fanout.srt import start_srt
@@ -16,7 +17,8 @@ from harness.environment import Row, create_parser, print_progress, run_benchmar
 
 # Viewers per thread in a first run, well below each system's capacity.
 CALIBRATION_VIEWER_COUNTS = {"braidcast": 600, "braidcast-match": 400, "roofline": 600, "nginx-https": 600,
-                             "nginx-http": 1500, "srt": 80}
+                             "nginx-http": 1500, "srt": 80, "chromium-clean": 300, "chromium-match": 300,
+                             "firefox-clean": 300, "firefox-match": 300, "nginx-clean": 300, "nginx-match": 300}
 CALIBRATION_RUN_COUNT = 2
 # Of the busier side. Wakeups inflate the cost per viewer on a mostly idle core, and joining viewers need headroom.
 TARGET_LOAD = 0.78
@@ -30,7 +32,8 @@ class Case:
         self.variant = variant
         self.measurements: list[Measurement] = []
         self._arguments = copy.copy(arguments)
-        if not system.startswith("braidcast") and (system, arguments.backend) != ("roofline", "zero-copy"):
+        has_seeders = system.startswith(("braidcast", "chromium", "firefox"))
+        if not has_seeders and (system, arguments.backend) != ("roofline", "zero-copy"):
             self._arguments.backend = "auto"  # The others change the network.
         start_functions: dict[str, StartFunction] = {
             "braidcast": start_braidcast,
@@ -39,7 +42,12 @@ class Case:
                                 sender_arguments=arguments.roofline_arguments),
             "nginx-https": partial(start_nginx, uses_tls=True),
             "nginx-http": partial(start_nginx, uses_tls=False),
+            "nginx-clean": partial(start_nginx, uses_tls=True, links=CLEAN_LINKS),
+            "nginx-match": partial(start_nginx, uses_tls=True, links=MATCH_LINKS),
             "srt": start_srt,
+            **{f"{browser}-{name}": partial(start_braidcast, load_arguments=["--browser", browser, *link_arguments])
+               for browser in ("chromium", "firefox")
+               for name, link_arguments in (("clean", CLEAN_ARGUMENTS), ("match", MATCH_ARGUMENTS))},
         }
         self._start_system = start_functions[system]
         self._viewer_count: int = arguments.viewers or self._calibrate_viewer_count()
@@ -50,7 +58,7 @@ class Case:
         viewer_count: int = CALIBRATION_VIEWER_COUNTS[self.system] * arguments.threads
         for _ in range(CALIBRATION_RUN_COUNT):
             result = measure_system(arguments, self._start_system, viewer_count)
-            load = max(result.server_usage.process_load / arguments.threads,
+            load = max(result.server_usage.core_load / arguments.threads,
                        result.client_usage.process_load / result.client_core_count)
             viewer_count = round(viewer_count * TARGET_LOAD / load)
         return viewer_count

@@ -11,11 +11,11 @@ from harness.sandbox import format_options, sleep_for
 
 UNLIMITED_CAP_MBPS = 100_000
 FIRST_METRICS_PORT = 9710
-SETTLING_TIME_S = 8  # For viewers to catch up and their estimates to settle.
 HUGE_PAGE_PREFIX = ["env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1"]  # Saves a tenth of the time of `load`.
 # The viewer links of scenarios/match.toml, emulated inside `load`.
 MATCH_ARGUMENTS = ["--emulate-link", "downlink_mbps=[12,100],loss_percent=[0,10],rtt_ms=[20,280],path_rtt_ms=[0,20],"
                    "jitter_ms=[0,10]"]
+CLEAN_ARGUMENTS = ["--emulate-link", "downlink_mbps=50,rtt_ms=40"]
 
 
 def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_mbps: float) -> Pool:
@@ -41,7 +41,7 @@ def read_packet_counts(testbed: Testbed) -> list[float]:
 
 
 def start_load(testbed: Testbed, pool: Pool, viewer_count: int, load_arguments: Sequence[str] = ()) -> Deployment:
-    deployment = create_deployment(testbed.arguments.join_s + SETTLING_TIME_S)
+    deployment = create_deployment(testbed.arguments.join_s + testbed.arguments.settling_s)
     deployment.servers = pool.seeders
     duration_s = math.ceil(deployment.window_start_s + testbed.arguments.duration_s - time.monotonic()) + 1
     for core, viewers in split_viewers(viewer_count, testbed.client_cores):

@@ -4,6 +4,7 @@ import os
 import shutil
 from pathlib import Path
 
+from fanout.links import LinkRange, start_access_links
 from fanout.testbed import SERVER_HOST, Deployment, Testbed, create_deployment, split_viewers
 from harness.environment import BUILD_DIRECTORY
 from harness.sandbox import BenchmarkError, run_command, sleep_for
@@ -50,10 +51,11 @@ def install_openssl() -> Path:
     return prefix / "lib"
 
 
-def start_nginx(testbed: Testbed, viewer_count: int, uses_tls: bool) -> Deployment:
+def start_nginx(testbed: Testbed, viewer_count: int, uses_tls: bool, links: LinkRange | None = None) -> Deployment:
     directory = testbed.directory
     # Without loss, Reno sends a segment at once, as CUBIC does. BBR's pacing timers would cost the server more.
     testbed.server.set_parameters("net.ipv4.tcp_congestion_control=reno")
+    networks = start_access_links(testbed, links) if links else {}
     (directory / "segment.ts").write_bytes(os.urandom(SEGMENT_SIZE))
     run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=origin",
                 "-keyout", directory / "key.pem", "-out", directory / "certificate.pem")
@@ -65,10 +67,13 @@ def start_nginx(testbed: Testbed, viewer_count: int, uses_tls: bool) -> Deployme
         raise BenchmarkError(f"--openssl-directory is {library_directory}; expected a directory with libssl.so.3")
     command = ["env", f"LD_LIBRARY_PATH={library_directory}", "nginx", "-p", directory, "-c", "nginx.conf", "-e",
                "stderr"]
-    deployment = create_deployment(4 + viewer_count / HANDSHAKES_PER_S / len(testbed.server_cores))
+    warmup_s = 4 + (testbed.arguments.settling_s if links else 0)
+    deployment = create_deployment(warmup_s + viewer_count / HANDSHAKES_PER_S / len(testbed.server_cores))
     deployment.servers.append(testbed.start_process(testbed.server, command, cores=testbed.server_cores))
     sleep_for(0.5)
     for core, viewers in split_viewers(viewer_count, testbed.client_cores):
-        deployment.start_client_tool(testbed, core, "segment_client", host=SERVER_HOST, port=PORT, tls=uses_tls,
-                                     viewers=len(viewers), segment=directory / "segment.ts")
+        namespace, first_host = networks.get(core, (None, None))
+        deployment.start_client_tool(testbed, core, "segment_client", namespace, host=SERVER_HOST, port=PORT,
+                                     tls=uses_tls, viewers=len(viewers), segment=directory / "segment.ts",
+                                     first_source_host=first_host)
     return deployment

@@ -15,7 +15,7 @@ from fanout.network import (add_software_segmentation, attach_tc_program, connec
                             poll_server_input, retain_received_pages)
 from harness.environment import print_progress
 from harness.pool import FIRST_SEEDER_PORT
-from harness.sandbox import BenchmarkError, Process, Sandbox, connect_veth, sleep_until
+from harness.sandbox import BenchmarkError, Namespace, Process, Sandbox, connect_veth, sleep_until
 from harness.stream import make_tool_command
 from harness.usage import CpuMeter, CpuUsage, parse_cores
 
@@ -41,7 +41,10 @@ def add_testbed_arguments(parser: argparse.ArgumentParser) -> None:
                         help="how seeders send; auto splices on a veth, and is zero-copy on a network card")
     parser.add_argument("--openssl-directory", type=Path,
                         help="directory of nginx's libssl.so.3; if omitted, micromamba installs conda-forge's")
+    parser.add_argument("--tcp-parameters", type=str.split, default=[],
+                        help="more sysctl assignments for the servers of viewers behind emulated links")
     parser.add_argument("--join-s", type=int, default=10, help="time over which Braidcast's viewers join")
+    parser.add_argument("--settling-s", type=int, default=8, help="time from the last join to the measurement")
     parser.add_argument("--seeders", type=int, default=6, help="number of Braidcast seeder processes")
     parser.add_argument("--seeder-per-core", action="store_true",
                         help="instead, one single-threaded seeder on each server core; needs --threads 4 or more")
@@ -112,10 +115,11 @@ class Deployment:
     clients: list[Process] = field(default_factory=list)
     report_paths: list[Path] = field(default_factory=list)  # JSON with viewer_segments and skipped_segments.
 
-    def start_client_tool(self, testbed: Testbed, core: int, name: str, **options: object) -> None:
+    def start_client_tool(self, testbed: Testbed, core: int, name: str, namespace: Namespace | None = None,
+                          **options: object) -> None:
         command = make_tool_command(name, window_start_s=self.window_start_s,
                                     window_end_s=self.window_start_s + testbed.arguments.duration_s, **options)
-        self.clients.append(testbed.start_process(testbed.client, command, cores=[core]))
+        self.clients.append(testbed.start_process(namespace or testbed.client, command, cores=[core]))
         self.report_paths.append(self.clients[-1].output_path)
 
     def sum_reports(self) -> tuple[int, int, int]:

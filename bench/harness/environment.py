@@ -16,7 +16,9 @@ from harness.sandbox import BenchmarkError, abort_event
 BENCH_DIRECTORY = Path(__file__).resolve().parents[1]
 REPOSITORY_DIRECTORY = BENCH_DIRECTORY.parent
 BUILD_DIRECTORY = REPOSITORY_DIRECTORY / "build-bench"
-TOOL_DIRECTORY = BUILD_DIRECTORY / "bench"
+# A build directory that has `braidcast` and `bench_tools` already. Nothing is built or installed then.
+PREBUILT_DIRECTORY = os.environ.get("BRAIDCAST_BUILD_DIRECTORY")
+TOOL_DIRECTORY = Path(PREBUILT_DIRECTORY or BUILD_DIRECTORY).resolve() / "bench"
 
 SWITCH_VALUES = {"both": [True, False], "on": [True], "off": [False]}
 
@@ -52,6 +54,8 @@ def run_build_step(*command: str | Path) -> None:
 
 def build_tools() -> None:
     BUILD_DIRECTORY.mkdir(exist_ok=True)
+    if PREBUILT_DIRECTORY:
+        return
     with open(BUILD_DIRECTORY / "build.lock", "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         install_packages()
@@ -62,6 +66,8 @@ def build_tools() -> None:
 
 def get_braidcast_path(arguments: argparse.Namespace) -> Path:
     """Returns the executable that `--braidcast` names, or else builds the checkout's, once."""
+    if arguments.braidcast is None and PREBUILT_DIRECTORY:
+        arguments.braidcast = Path(PREBUILT_DIRECTORY) / "braidcast"
     if arguments.braidcast is None:
         print_progress("Building braidcast")
         run_build_step("cmake", "--build", BUILD_DIRECTORY, "--target", "braidcast")

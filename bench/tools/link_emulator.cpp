@@ -15,6 +15,7 @@
 #include <deque>
 #include <map>
 #include <random>
+#include <unordered_map>
 
 #include "support/clock.h"
 #include "support/command.h"
@@ -31,12 +32,19 @@ constexpr double kMinTimeoutS = 0.001;  // Delivers a burst in few wakeups, and 
 struct Config {
   std::string server_namespace;
   std::string viewer_namespace;
+  std::string device_name = "tun0";
   double loss_percent = 0;
   double loss_burst_packets = 1;
   double rtt_ms = 0;
   double downlink_mbps = 50;
   double uplink_mbps = 5;
   double queue_ms = 100;
+  double jitter_ms = 0;
+  bool has_link_per_address = false;
+  // With `has_link_per_address`, each link draws these between the values above and the following ones.
+  double max_loss_percent = 0;
+  double max_rtt_ms = 0;
+  double max_downlink_mbps = 0;
   double outage_s = 0;
   double first_outage_time_s = 0;
   double outage_interval_s = INFINITY;
@@ -57,8 +65,11 @@ class Direction {
     const double start_s = std::max(now_s, idle_time_s_);
     if (start_s - now_s > config_.queue_ms / 1000) return;
     idle_time_s_ = start_s + static_cast<double>(packet.size()) / bytes_per_s_;
-    if (!draw_loss() && !is_in_outage(idle_time_s_))
-      packets_.emplace_back(idle_time_s_ + config_.rtt_ms / 2000, packet);
+    if (draw_loss() || is_in_outage(idle_time_s_)) return;
+    // A packet also waits for those before it, so jitter does not reorder.
+    const double jitter_ms =
+        config_.jitter_ms > 0 ? std::uniform_real_distribution(0.0, config_.jitter_ms)(random_) : 0;
+    packets_.emplace_back(idle_time_s_ + (config_.rtt_ms / 2 + jitter_ms) / 1000, packet);
   }
 
   std::optional<Packet> dequeue_packet(double now_s) {
@@ -94,11 +105,55 @@ class Direction {
   std::deque<std::pair<double, Packet>> packets_;
 };
 
-int attach_device(const std::string& namespace_name) {
+struct Link {
+  Direction downlink;
+  Direction uplink;
+};
+
+// One link, or one for each address in the viewer's namespace.
+class LinkTable {
+ public:
+  explicit LinkTable(const Config& config) : config_(config), random_(config.seed) {}
+
+  Link& find_or_add_link(in_addr_t viewer_address) {
+    const auto [entry, is_new] = indexes_.try_emplace(config_.has_link_per_address ? viewer_address : 0, links_.size());
+    if (is_new) {
+      const Config config = config_.has_link_per_address ? draw_config() : config_;
+      links_.push_back(
+          {{config, config.downlink_mbps, 2 * config.seed}, {config, config.uplink_mbps, 2 * config.seed + 1}});
+    }
+    return links_[entry->second];
+  }
+
+  std::deque<Link>& get_links() { return links_; }
+
+ private:
+  Config draw_config() {
+    const auto draw_value = [this](double minimum, double maximum) {
+      return maximum > minimum ? std::uniform_real_distribution(minimum, maximum)(random_) : minimum;
+    };
+    Config config = config_;
+    config.loss_percent = draw_value(config.loss_percent, config.max_loss_percent);
+    config.rtt_ms = draw_value(config.rtt_ms, config.max_rtt_ms);
+    config.downlink_mbps = draw_value(config.downlink_mbps, config.max_downlink_mbps);
+    config.seed = std::uniform_int_distribution(0, INT32_MAX / 4)(random_);
+    return config;
+  }
+
+  Config config_;
+  std::mt19937_64 random_;
+  std::deque<Link> links_;
+  std::unordered_map<in_addr_t, std::size_t> indexes_;
+};
+
+const iphdr& get_header(const Packet& packet) { return *reinterpret_cast<const iphdr*>(packet.data()); }
+
+int attach_device(const std::string& namespace_name, const std::string& device_name) {
   const int namespace_descriptor = check_call(open(("/run/netns/" + namespace_name).c_str(), O_RDONLY), "open netns");
   check_call(setns(namespace_descriptor, CLONE_NEWNET), "setns");
   const int descriptor = check_call(open("/dev/net/tun", O_RDWR | O_NONBLOCK), "open /dev/net/tun");
-  ifreq request{.ifr_ifrn = {"tun0"}};
+  ifreq request{};
+  device_name.copy(request.ifr_name, IFNAMSIZ - 1);
   request.ifr_flags = IFF_TUN | IFF_NO_PI;
   check_call(ioctl(descriptor, TUNSETIFF, &request), "TUNSETIFF");
   return descriptor;
@@ -132,10 +187,9 @@ void print_counters(double now_s, const std::map<in_addr_t, std::int64_t>& sent_
 }
 
 void forward_packets(const Config& config) {
-  const int server = attach_device(config.server_namespace);
-  const int viewer = attach_device(config.viewer_namespace);
-  Direction downlink(config, config.downlink_mbps, 2 * config.seed);
-  Direction uplink(config, config.uplink_mbps, 2 * config.seed + 1);
+  const int server = attach_device(config.server_namespace, config.device_name);
+  const int viewer = attach_device(config.viewer_namespace, config.device_name);
+  LinkTable table(config);
   std::map<in_addr_t, std::int64_t> sent_sizes;  // By source address, before any drop.
   std::int64_t uplink_size = 0;
   double report_time_s = 0;
@@ -143,23 +197,29 @@ void forward_packets(const Config& config) {
   while (true) {
     const double now_s = get_time_s();
     while (read_packet(server, packet)) {
-      sent_sizes[reinterpret_cast<const iphdr*>(packet.data())->saddr] += std::ssize(packet);
-      downlink.enqueue_packet(now_s, packet);
+      sent_sizes[get_header(packet).saddr] += std::ssize(packet);
+      table.find_or_add_link(get_header(packet).daddr).downlink.enqueue_packet(now_s, packet);
     }
     while (read_packet(viewer, packet)) {
       uplink_size += std::ssize(packet);
-      uplink.enqueue_packet(now_s, packet);
+      table.find_or_add_link(get_header(packet).saddr).uplink.enqueue_packet(now_s, packet);
     }
-    while (const std::optional<Packet> due_packet = downlink.dequeue_packet(now_s)) {
-      write_atomically(viewer, *due_packet);
-      if (config.tap_descriptor >= 0) tap_media(config.tap_descriptor, *due_packet);
+    double next_time_s = INFINITY;
+    for (auto& [downlink, uplink] : table.get_links()) {
+      while (const std::optional<Packet> due_packet = downlink.dequeue_packet(now_s)) {
+        write_atomically(viewer, *due_packet);
+        if (config.tap_descriptor >= 0) tap_media(config.tap_descriptor, *due_packet);
+      }
+      while (const std::optional<Packet> due_packet = uplink.dequeue_packet(now_s))
+        write_atomically(server, *due_packet);
+      next_time_s = std::min({next_time_s, downlink.get_next_time_s(), uplink.get_next_time_s()});
     }
-    while (const std::optional<Packet> due_packet = uplink.dequeue_packet(now_s)) write_atomically(server, *due_packet);
     if (now_s >= report_time_s) {
       print_counters(now_s, sent_sizes, uplink_size);
       report_time_s = now_s + kReportIntervalS;
     }
-    const double wakeup_time_s = std::min({report_time_s, downlink.get_next_time_s(), uplink.get_next_time_s()});
+    if (config.has_link_per_address) sleep_until_s(now_s + kPollIntervalS);  // Instead of a wakeup for each packet.
+    const double wakeup_time_s = std::min(report_time_s, next_time_s);
     const timespec timeout{.tv_nsec = std::lround(std::max(kMinTimeoutS, wakeup_time_s - get_time_s()) * 1e9)};
     std::array<pollfd, 2> descriptors{{{server, POLLIN}, {viewer, POLLIN}}};
     ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
@@ -173,15 +233,21 @@ using namespace braidcast::bench;
 
 int main(int argc, char** argv) {
   Config config;
-  return run_command(argc, argv, "Forwards IPv4 between the tun0 devices of two namespaces, and prints byte counters.",
+  return run_command(argc, argv, "Forwards IPv4 between the TUN devices of two namespaces, and prints byte counters.",
                      {{"--server-namespace", &config.server_namespace, "Name of the senders' namespace"},
                       {"--viewer-namespace", &config.viewer_namespace, "Name of the viewer's namespace"},
+                      {"--device", &config.device_name, "Name of the device in both namespaces"},
                       {"--loss-percent", &config.loss_percent, "Random loss in each direction"},
                       {"--loss-burst-packets", &config.loss_burst_packets, "Mean run length of that loss"},
                       {"--rtt-ms", &config.rtt_ms, "Round trip without queueing"},
                       {"--downlink-mbps", &config.downlink_mbps, "Rate toward the viewer"},
                       {"--uplink-mbps", &config.uplink_mbps, "Rate from the viewer"},
                       {"--queue-ms", &config.queue_ms, "Drop-tail queue in each direction"},
+                      {"--jitter-ms", &config.jitter_ms, "Longest further delay in each direction"},
+                      {"--link-per-address", &config.has_link_per_address, "Each viewer address has its own link"},
+                      {"--max-loss-percent", &config.max_loss_percent, "Each link draws its loss up to this"},
+                      {"--max-rtt-ms", &config.max_rtt_ms, "Each link draws its round trip up to this"},
+                      {"--max-downlink-mbps", &config.max_downlink_mbps, "Each link draws its rate up to this"},
                       {"--outage-s", &config.outage_s, "Duration of each total outage of both directions"},
                       {"--first-outage-time-s", &config.first_outage_time_s, "On the monotonic clock"},
                       {"--outage-interval-s", &config.outage_interval_s, "From the start of one outage to the next"},

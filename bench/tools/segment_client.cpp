@@ -1,13 +1,15 @@
 // HTTP/1.1 viewers for nginx. wrk and h2load block in epoll_wait and verify nothing, which is why this exists.
-#include <fcntl.h>
 #include <fmt/core.h>
+#include <netinet/tcp.h>
 #include <openssl/ssl.h>
 #include <unistd.h>
 
 #include <cmath>
+#include <deque>
 #include <fstream>
 #include <iterator>
 #include <memory>
+#include <utility>
 
 #include "support/clock.h"
 #include "support/command.h"
@@ -18,10 +20,12 @@ namespace {
 
 constexpr int kReadSize = 1 << 18;
 constexpr double kFetchTimeoutS = 3;  // A 4 s live delay, less the segment's own second.
+constexpr std::size_t kMaxPendingCount = 3;
 constexpr std::string_view kRequest = "GET /segment.ts HTTP/1.1\r\nHost: origin\r\n\r\n";
 
 struct Config {
   std::string host;
+  std::string first_source_host = "0.0.0.0";
   int port = 0;
   int viewer_count = 1;
   bool uses_tls = false;
@@ -31,55 +35,82 @@ struct Config {
 
 class Connection {
  public:
-  // `context` is null for plain HTTP.
-  Connection(const sockaddr_in& address, SSL_CTX* context) : descriptor_(open_connected_socket(SOCK_STREAM, address)) {
-    if (context != nullptr) {
-      tls_.reset(SSL_new(context));
-      SSL_set_fd(tls_.get(), descriptor_);
-      if (SSL_connect(tls_.get()) != 1) throw std::runtime_error("the TLS handshake failed");
-    }
-    check_call(fcntl(descriptor_, F_SETFL, O_NONBLOCK), "fcntl");
+  // `context` is null for plain HTTP. The first call of add_request only connects.
+  Connection(const sockaddr_in& source, const sockaddr_in& destination, SSL_CTX* context)
+      : descriptor_(check_call(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket")), destination_(destination) {
+    set_socket_option(descriptor_, IPPROTO_TCP, TCP_NODELAY, 1);
+    check_call(bind(descriptor_, to_generic(source), sizeof source), "bind");
+    if (context == nullptr) return;
+    tls_.reset(SSL_new(context));
+    SSL_set_fd(tls_.get(), descriptor_);
+    SSL_set_connect_state(tls_.get());
   }
 
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 
-  // Does nothing while a response is incomplete, so that segment is skipped.
-  void send_request(double now_s) {
-    if (is_busy_) return;
-    check_call(tls_ ? SSL_write(tls_.get(), kRequest.data(), kRequest.size())
-                    : write(descriptor_, kRequest.data(), kRequest.size()),
-               "write");
-    is_busy_ = true;
-    request_time_s_ = now_s;
-    is_in_body_ = false;
-    body_size_ = 0;
+  // Requests are pipelined, so a slow response costs no round trip. With more pending ones, the segment is skipped.
+  void add_request(double now_s) {
+    if (!std::exchange(is_open_, true)) {
+      const int status = connect(descriptor_, to_generic(destination_), sizeof destination_);
+      if (errno != EINPROGRESS) check_call(status, "connect");
+      return;
+    }
+    if (request_times_s_.size() < kMaxPendingCount) {
+      request_times_s_.push_back(now_s);
+      ++unsent_count_;
+    }
+    send_requests();
   }
 
-  // Returns the time of the request if its response is now complete, otherwise 0.
-  double receive_response(std::string_view expected_body, std::string& buffer) {
+  // Returns the times of the requests whose responses are now complete.
+  std::vector<double> receive_responses(std::string_view expected_body, std::string& buffer) {
+    std::vector<double> completed_times_s;
+    if (request_times_s_.empty()) return completed_times_s;
+    send_requests();
     while (true) {
       const long size =
           tls_ ? SSL_read(tls_.get(), buffer.data(), buffer.size()) : read(descriptor_, buffer.data(), buffer.size());
-      if (size <= 0) break;
-      std::string_view data(buffer.data(), size);
-      if (!is_in_body_) data.remove_prefix(data.find("\r\n\r\n") + 4);  // nginx writes its header in one piece.
-      is_in_body_ = true;
-      if (expected_body.substr(body_size_, data.size()) != data) {
-        throw std::runtime_error(fmt::format("a response differs from the segment after byte {}", body_size_));
+      if (size <= 0) return completed_times_s;
+      for (std::string_view data(buffer.data(), size); skip_header(data);) {
+        const std::string_view body = data.substr(0, expected_body.size() - body_size_);
+        if (expected_body.substr(body_size_, body.size()) != body) {
+          throw std::runtime_error(fmt::format("a response differs from the segment after byte {}", body_size_));
+        }
+        data.remove_prefix(body.size());
+        body_size_ += body.size();
+        if (body_size_ < expected_body.size()) break;
+        completed_times_s.push_back(request_times_s_.front());
+        request_times_s_.pop_front();
+        header_.clear();
+        body_size_ = 0;
       }
-      body_size_ += data.size();
     }
-    if (!is_busy_ || body_size_ < expected_body.size()) return 0;
-    is_busy_ = false;
-    return request_time_s_;
   }
 
  private:
+  void send_requests() {
+    while (unsent_count_ > 0 && (tls_ ? SSL_write(tls_.get(), kRequest.data(), kRequest.size())
+                                      : write(descriptor_, kRequest.data(), kRequest.size())) > 0) {
+      --unsent_count_;
+    }
+  }
+
+  // Returns whether the current response's header is complete.
+  bool skip_header(std::string_view& data) {
+    for (; !header_.ends_with("\r\n\r\n"); data.remove_prefix(1)) {
+      if (data.empty()) return false;
+      header_ += data[0];
+    }
+    return true;
+  }
+
   int descriptor_;
+  sockaddr_in destination_;
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
-  bool is_busy_ = false;
-  bool is_in_body_ = false;
-  double request_time_s_ = 0;
+  bool is_open_ = false;
+  std::deque<double> request_times_s_;
+  int unsent_count_ = 0;
+  std::string header_;
   std::size_t body_size_ = 0;
 };
 
@@ -91,7 +122,9 @@ void fetch_segments(const Config& config) {
   Poller poller;
   std::vector<Connection> connections;
   for (int index = 0; index < config.viewer_count; ++index) {
-    connections.emplace_back(make_address(config.host, config.port), context.get());
+    sockaddr_in source = make_address(config.first_source_host, 0);
+    if (source.sin_addr.s_addr != INADDR_ANY) source.sin_addr.s_addr = htonl(ntohl(source.sin_addr.s_addr) + index);
+    connections.emplace_back(source, make_address(config.host, config.port), context.get());
     poller.add_descriptor(connections.back().get_descriptor(), index);
   }
 
@@ -107,11 +140,12 @@ void fetch_segments(const Config& config) {
     const double now_s = get_time_s();
     for (; request_index < expected_count && get_due_time_s(request_index) <= now_s; ++request_index) {
       const std::int64_t index = (request_index % config.viewer_count + config.viewer_count) % config.viewer_count;
-      connections[index].send_request(get_due_time_s(request_index));
+      connections[index].add_request(get_due_time_s(request_index));
     }
     for (const epoll_event& event : poller.poll_events()) {
-      const double request_time_s = connections[event.data.u32].receive_response(expected_body, buffer);
-      if (request_time_s >= config.window.start_s && now_s - request_time_s < kFetchTimeoutS) ++played_count;
+      for (const double request_time_s : connections[event.data.u32].receive_responses(expected_body, buffer)) {
+        if (request_time_s >= config.window.start_s && now_s - request_time_s < kFetchTimeoutS) ++played_count;
+      }
     }
     sleep_until_s(now_s + kPollIntervalS);
   }
@@ -125,13 +159,15 @@ using namespace braidcast::bench;
 
 int main(int argc, char** argv) {
   Config config;
-  return run_command(argc, argv, "Fetches and verifies one segment per second on each connection.",
-                     {{"--host", &config.host, "Address of the server"},
-                      {"--port", &config.port, "Port of the server"},
-                      {"--viewers", &config.viewer_count, "Number of connections"},
-                      {"--tls", &config.uses_tls, "Use HTTPS"},
-                      {"--segment", &config.segment_path, "File with the expected response body"},
-                      {"--window-start-s", &config.window.start_s, "Monotonic time at which counting starts"},
-                      {"--window-end-s", &config.window.end_s, "Monotonic time at which counting ends"}},
-                     [&] { fetch_segments(config); });
+  return run_command(
+      argc, argv, "Fetches and verifies one segment per second on each connection.",
+      {{"--host", &config.host, "Address of the server"},
+       {"--port", &config.port, "Port of the server"},
+       {"--first-source-host", &config.first_source_host, "Connections use consecutive addresses from this one"},
+       {"--viewers", &config.viewer_count, "Number of connections"},
+       {"--tls", &config.uses_tls, "Use HTTPS"},
+       {"--segment", &config.segment_path, "File with the expected response body"},
+       {"--window-start-s", &config.window.start_s, "Monotonic time at which counting starts"},
+       {"--window-end-s", &config.window.end_s, "Monotonic time at which counting ends"}},
+      [&] { fetch_segments(config); });
 }

@@ -9,6 +9,7 @@
 #include "runtime/logging/output_check.h"
 #include "runtime/loop/core_count.h"
 #include "runtime/loop/signal_watcher.h"
+#include "runtime/transport/browser_emulator.h"
 #include "runtime/transport/browser_tunnels.h"
 #include "runtime/viewer/viewer_pool.h"
 #include "testbed/check/promise_checker.h"
@@ -32,6 +33,7 @@ struct LoadOptions {
   ViewerOptions viewer;
   NodeHostConfig host;
   LinkFactory make_link;
+  LinkFactory make_browser;
   int viewer_count = 0;
   double duration_s = 0;
   std::string report_path;
@@ -152,7 +154,12 @@ void run_viewers(const LoadOptions& options, const ViewerConfig& viewer, std::de
     const auto make_recorder = [=, &collector = collectors[index % collectors.size()]](NodeOutput& output) {
       return std::make_unique<RecordedViewer>(output, collector, cache, index, start_time, end_time);
     };
-    host.make_decorator = chain_decorators(share_parts, chain_decorators(options.make_link, make_recorder));
+    // A browser's link carries QUIC packets. Any other holds references to the shared parts instead of copies.
+    host.make_decorator =
+        options.make_browser
+            ? chain_decorators(options.make_link,
+                               chain_decorators(options.make_browser, chain_decorators(share_parts, make_recorder)))
+            : chain_decorators(share_parts, chain_decorators(options.make_link, make_recorder));
     plans.push_back({start_time + from_seconds(index / options.join_rate), end_time, viewer, std::move(host)});
   }
 
@@ -173,7 +180,7 @@ int run_load_command(const LoadOptions& options) {
                     options.join_rate, options.viewer_count, options.duration_s);
   }
   ViewerConfig viewer = make_viewer_config(options.viewer);
-  viewer.has_sessions = options.host.make_tunnel != nullptr;
+  viewer.has_sessions = options.host.make_tunnel || options.make_browser;
   check_output_format("--report", options.report_path, kJsonReportFormat);
   // Fails now rather than after the run.
   if (!std::ofstream(options.report_path, std::ios::app)) {
@@ -235,6 +242,17 @@ CommandRunner configure_load_command(CLI::App& parser) {
   add_socket_options(parser, options->host.socket);
   parser.add_flag_callback(
       "--webtransport", [options] { options->host.make_tunnel = make_client_tunnel; }, "Connect as browsers do");
+  const auto set_browser = [options](const std::string& name) {
+    const ClientProfile profile = name == "firefox" ? ClientProfile::kFirefox : ClientProfile::kChromium;
+    options->make_browser = [profile](NodeOutput& output) {
+      return std::make_unique<BrowserEmulator>(output, profile);
+    };
+  };
+  parser
+      .add_option_function<std::string>("--browser", set_browser,
+                                        "Use WebTransport with this browser's acknowledgements and message sizes")
+      ->transform(CLI::IsMember({"chromium", "firefox"}, CLI::ignore_case))
+      ->excludes("--webtransport");
   parser.add_flag("--hash-all-packets", options->hashes_all_packets,
                   "Do not compare a packet with a verified copy in place of hashing it");
   add_link_option(parser, false, [options](LinkFactory factory) { options->make_link = std::move(factory); });

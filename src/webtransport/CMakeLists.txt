@@ -5,7 +5,7 @@ pkg_check_modules(webtransport_libraries REQUIRED IMPORTED_TARGET GLOBAL gnutls 
 fetch_debian_source(trixie ngtcp2 1.11.0)
 file(GLOB ngtcp2_sources ${ngtcp2_DIRECTORY}/lib/*.c)
 add_library(ngtcp2 STATIC ${ngtcp2_sources} ${ngtcp2_DIRECTORY}/crypto/shared.c
-            ${ngtcp2_DIRECTORY}/crypto/gnutls/gnutls.c ngtcp2_internals.c)
+            ${ngtcp2_DIRECTORY}/crypto/gnutls/gnutls.c ngtcp2_internals.c quic_client_internals.c)
 target_compile_definitions(ngtcp2 PRIVATE HAVE_ARPA_INET_H HAVE_NETINET_IN_H HAVE_UNISTD_H HAVE_ENDIAN_H
                            HAVE_BYTESWAP_H HAVE_DECL_BE64TOH HAVE_DECL_BSWAP_64 HAVE_EXPLICIT_BZERO)
 target_include_directories(ngtcp2 SYSTEM PUBLIC ${ngtcp2_DIRECTORY}/lib/includes ${ngtcp2_DIRECTORY}/crypto/includes

@@ -1,40 +1,51 @@
 #include "webtransport/webtransport_client.h"
 
-#include "webtransport/quic_connection.h"
+#include "webtransport/http3_acceptor.h"
+#include "webtransport/quic_client_connection.h"
 
 namespace braidcast {
 namespace {
 
 // The session is on the first bidirectional stream.
 constexpr ByteArray<1> kDatagramPrefix{0};
-// As measured for Firefox, and for Chromium on a lossy link. Acknowledgements are a large part of a seeder's cost.
-constexpr int kPacketsPerAcknowledgement = 4;
 
 }  // namespace
 
-class WebTransportClient::Session : private QuicObserver {
+class WebTransportClient::Session : private QuicClientObserver {
  public:
   Session(TimePoint now, WebTransportClient& client, const Endpoint& peer)
-      : output_(client.output_), peer_(peer), connection_(now, client.tls_, generate_secret(), peer, nullptr, *this) {}
-
-  QuicConnection& get_connection() { return connection_; }
+      : output_(client.output_),
+        profile_(client.profile_),
+        peer_(peer),
+        connection_(now, client.tls_, profile_, *this) {}
 
   void receive_packet(TimePoint now, const Datagram& packet) {
-    connection_.receive_packet(now, packet.source, packet.payload);
-    if (++packet_count_ % kPacketsPerAcknowledgement == 0) connection_.process_timeouts(now);
+    connection_.receive_packet(now, packet.payload, packet.arrival_time);
+    timeout_.reset();
     if (is_ready_ && !held_message_.empty()) send_burst(now, {peer_, {}, std::exchange(held_message_, {})});
   }
 
   void send_burst(TimePoint now, const Burst& burst) {
-    if (is_ready_) return connection_.send_datagrams(now, kDatagramPrefix, list_datagrams(burst));
-    held_message_.assign(burst.message.begin(), burst.message.end());
+    if (!is_ready_) return held_message_.assign(burst.message.begin(), burst.message.end());
+    for (const ByteView payload : list_datagrams(burst)) connection_.send_datagram(now, kDatagramPrefix, payload);
+    timeout_.reset();
+  }
+
+  // Returns whether the session is still open.
+  bool process_timeouts(TimePoint now) {
+    if (get_next_timeout() > now) return true;
+    connection_.process_timeouts(now);
+    timeout_.reset();
+    return !connection_.is_closed();
+  }
+
+  TimePoint get_next_timeout() {
+    if (!timeout_) timeout_ = connection_.get_next_timeout();
+    return *timeout_;
   }
 
  private:
-  void handle_application_keys() override {}
-  void handle_connection_id(QuicConnectionId /*id*/, bool /*is_added*/) override {}
-
-  void handle_stream_data(std::int64_t stream_id, ByteView bytes, bool /*is_last*/) override {
+  void handle_stream_data(std::int64_t stream_id, ByteView bytes) override {
     // As a browser does, it waits for the server's SETTINGS.
     if (!std::exchange(has_sent_request_, true)) send_request();
     if (stream_id != 0) return;
@@ -45,35 +56,36 @@ class WebTransportClient::Session : private QuicObserver {
   }
 
   void send_request() {
-    const HttpFields request{{":method", "CONNECT"},
-                             {":protocol", "webtransport"},
-                             {":scheme", "https"},
-                             {":authority", format_endpoint(peer_)},
-                             {":path", kWebTransportPath}};
-    if (const auto id = connection_.open_stream(false)) connection_.write_stream({*id, encode_control_stream()});
-    if (const auto id = connection_.open_stream(true)) connection_.write_stream({*id, encode_headers_frame(request)});
+    const HttpFields request{
+        {":method", "CONNECT"},
+        {":protocol", "webtransport"},
+        {":scheme", "https"},
+        {":authority", format_endpoint(peer_)},
+        {":path", profile_ == ClientProfile::kFirefox ? kLimitedCoalescingPath : kWebTransportPath}};
+    connection_.write_new_stream(false, encode_control_stream());
+    connection_.write_new_stream(true, encode_headers_frame(request));
   }
 
-  void handle_datagram(ByteView payload) override {
-    if (take_quic_integer(payload) == 0U) output_.deliver_datagram({peer_, payload});
+  void handle_datagram(ByteView payload, TimePoint arrival_time) override {
+    if (take_quic_integer(payload) == 0U)
+      output_.deliver_datagram({.source = peer_, .payload = payload, .arrival_time = arrival_time});
   }
 
-  void send_packets(TimePoint /*now*/, const Endpoint& destination, ByteView packets, std::size_t segment_size,
-                    bool /*has_datagrams*/) override {
-    output_.send_segments(destination, packets, segment_size);
-  }
+  void send_packet(ByteView packet) override { output_.send_segments(peer_, packet, packet.size()); }
 
   TunnelOutput& output_;
+  ClientProfile profile_;
   Endpoint peer_;
+  std::optional<TimePoint> timeout_;  // Caches that of `connection_`, which is read after every packet of any session.
   Bytes held_message_;
   Bytes response_;
-  std::uint64_t packet_count_ = 0;
   bool has_sent_request_ = false;
   bool is_ready_ = false;
-  QuicConnection connection_;
+  QuicClientConnection connection_;
 };
 
-WebTransportClient::WebTransportClient(TunnelOutput& output) : output_(output) {}
+WebTransportClient::WebTransportClient(TunnelOutput& output, ClientProfile profile)
+    : output_(output), profile_(profile) {}
 
 WebTransportClient::~WebTransportClient() = default;
 
@@ -89,15 +101,12 @@ void WebTransportClient::send_burst(TimePoint now, const Burst& burst) {
 }
 
 void WebTransportClient::process_timeouts(TimePoint now) {
-  for (const auto& [peer, session] : sessions_) {
-    if (session->get_connection().get_next_timeout() <= now) session->get_connection().process_timeouts(now);
-  }
-  std::erase_if(sessions_, [](const auto& entry) { return entry.second->get_connection().is_closed(); });
+  std::erase_if(sessions_, [now](const auto& entry) { return !entry.second->process_timeouts(now); });
 }
 
 TimePoint WebTransportClient::get_next_timeout() const {
   TimePoint timeout = kNever;
-  for (const auto& entry : sessions_) timeout = std::min(timeout, entry.second->get_connection().get_next_timeout());
+  for (const auto& entry : sessions_) timeout = std::min(timeout, entry.second->get_next_timeout());
   return timeout;
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "webtransport/client_ack_policy.h"
 #include "webtransport/tls_context.h"
 #include "webtransport/tunnel.h"
 
@@ -11,7 +12,7 @@ namespace braidcast {
 // datagram until that is ready. It does not check certificates: every message inside is authenticated.
 class WebTransportClient : public Tunnel {
  public:
-  explicit WebTransportClient(TunnelOutput& output);
+  explicit WebTransportClient(TunnelOutput& output, ClientProfile profile = ClientProfile::kGeneric);
   ~WebTransportClient() override;
 
   void receive_packet(TimePoint now, const Datagram& packet) override;
@@ -26,6 +27,7 @@ class WebTransportClient : public Tunnel {
   class Session;
 
   TunnelOutput& output_;
+  ClientProfile profile_;
   TlsContext tls_;
   std::map<Endpoint, std::unique_ptr<Session>> sessions_;
 };
