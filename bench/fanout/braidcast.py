@@ -32,12 +32,17 @@ def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_
     return pool
 
 
+def read_metrics(testbed: Testbed) -> dict[str, float]:
+    """Returns those of the first seeder."""
+    text = testbed.server.run_command("curl", "--silent", "--noproxy", "*", f"127.0.0.1:{FIRST_METRICS_PORT}/metrics")
+    return {name: float(value) for name, value in (line.rsplit(" ", 1) for line in text.splitlines() if line[0] != "#")}
+
+
 def read_packet_counts(testbed: Testbed) -> list[float]:
     """Returns the first seeder's media packets sent over 20 ms late, all of them, and its failed sends."""
-    text = testbed.server.run_command("curl", "--silent", "--noproxy", "*", f"127.0.0.1:{FIRST_METRICS_PORT}/metrics")
-    values = dict(line.rsplit(" ", 1) for line in text.splitlines())
+    values = read_metrics(testbed)
     names = "server_late_media_packets", "server_media_packets", "socket_send_errors"
-    return [float(values[f"braidcast_{name}_total"]) for name in names]
+    return [values[f"braidcast_{name}_total"] for name in names]
 
 
 def start_load(testbed: Testbed, pool: Pool, viewer_count: int, load_arguments: Sequence[str] = ()) -> Deployment:

@@ -49,6 +49,12 @@ def get_memory_size(processes: Iterable[Process], field: str = "VmRSS") -> int:
     return 1024 * sum(int(line.split()[1]) for line in lines if line.startswith(field + ":"))
 
 
+def get_run_time_s(process: Process) -> float:
+    """Returns the CPU time of the present threads, to the nanosecond."""
+    paths = Path(f"/proc/{process.popen.pid}/task").glob("*/schedstat")
+    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
+
+
 @dataclass(frozen=True)
 class CpuUsage:
     """In units of one fully busy core."""

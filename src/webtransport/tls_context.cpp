@@ -5,6 +5,7 @@
 
 #include "protocol/wire.h"
 #include "webtransport/gnutls_support.h"
+#include "webtransport/handshake_arithmetic.h"
 
 namespace braidcast {
 namespace {
@@ -59,9 +60,7 @@ TlsContext::TlsContext()
 
 TlsContext::TlsContext(const Certificate& certificate) : TlsContext() {
   is_server_ = true;
-  const gnutls_datum_t chain = make_datum(certificate.certificate);
-  const gnutls_datum_t key = make_datum(certificate.private_key);
-  check_gnutls_status(gnutls_certificate_set_x509_key_mem(credentials_.get(), &chain, &key, GNUTLS_X509_FMT_DER));
+  install_certificate(credentials_.get(), certificate);
 }
 
 std::shared_ptr<gnutls_session_int> TlsContext::make_session(const ClientHelloOptions& options) const {
