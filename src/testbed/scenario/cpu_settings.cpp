@@ -24,6 +24,14 @@ CpuSettings read_cpu_settings(TableReader& reader) {
   return settings;
 }
 
+void read_transport_costs(std::optional<TableReader> reader, TransportCosts& costs) {
+  if (!reader) return;
+  reader->read_value("session_us", kCostLimits, costs.session_us);
+  reader->read_value("packet_us", kCostLimits, costs.packet_us);
+  reader->read_value("ack_us", kCostLimits, costs.ack_us);
+  reader->reject_unknown_keys();
+}
+
 }  // namespace
 
 CpuCosts read_cpu_costs(TableReader& reader) {
@@ -32,6 +40,8 @@ CpuCosts read_cpu_costs(TableReader& reader) {
   reader.read_value("send_us", kCostLimits, costs.send_us);
   reader.read_value("packet_us", kCostLimits, costs.packet_us);
   reader.read_value("handshake_us", kCostLimits, costs.handshake_us);
+  read_transport_costs(reader.read_table("webtransport"), costs.webtransport);
+  read_transport_costs(reader.read_table("websocket"), costs.websocket);
   reader.reject_unknown_keys();
   return costs;
 }

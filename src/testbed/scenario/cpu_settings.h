@@ -10,12 +10,23 @@ namespace braidcast {
 
 class TableReader;
 
+enum class ViewerTransport : std::uint8_t { kNative, kWebTransport, kWebSocket };
+
+// What a browser's transport adds to the other CpuCosts. See journal/join-cost.md for the measurements.
+struct TransportCosts {
+  double session_us = 0;  // Per TLS handshake.
+  double packet_us = 0;   // Per sent datagram.
+  double ack_us = 0;      // Per received acknowledgement.
+};
+
 // The time that each operation takes on one core. See journal/simulator-cpu.md for the measurements.
 struct CpuCosts {
   double receive_us = 5;    // Per received datagram.
   double send_us = 12;      // Per sent burst or lone message.
   double packet_us = 0.3;   // Per media packet of a burst.
   double handshake_us = 3;  // Per received Hello, in addition to `receive_us`.
+  TransportCosts webtransport{.session_us = 660, .packet_us = 0.5, .ack_us = 2};
+  TransportCosts websocket{.session_us = 660, .packet_us = 0.5, .ack_us = 1.5};
 };
 
 // The keys of a server, or those that a `set_cpu` fault replaces. A server without `cores` takes no time to compute.

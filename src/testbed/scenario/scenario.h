@@ -91,6 +91,7 @@ struct ViewerGroup {
   ValueRange clock_drift_ppm;
   QueueType queue_type = QueueType::kDropTail;
   int tcp_flows = 0;
+  ViewerTransport transport = ViewerTransport::kNative;
   std::string policy = "default";    // For parse_fetch_policy.
   std::vector<std::string> streams;  // Patterns. Empty for all streams.
   double zipf_exponent = 1;

@@ -14,6 +14,7 @@ namespace {
 constexpr std::array kActionNames{"kill",     "stop",    "pause",  "partition", "isolate_from_publisher",
                                   "set_link", "corrupt", "rebind", "set_cpu",   "lose_feed",
                                   "split",    "switch"};
+constexpr std::array kTransportNames{"native", "webtransport", "websocket"};
 constexpr std::array kQueueTypeNames{"drop_tail", "codel", "policer"};
 constexpr std::array kSelectNames{"random", "busiest"};
 
@@ -103,6 +104,7 @@ ViewerGroup read_viewer_group(TableReader& reader, const Scenario& scenario, Tar
   group.queue_type = static_cast<QueueType>(reader.read_choice("queue_type", kQueueTypeNames));
   read_trace_settings(reader, group);
   reader.read_value("tcp_flows", {0, 1000}, group.tcp_flows);
+  group.transport = static_cast<ViewerTransport>(reader.read_choice("transport", kTransportNames));
   reader.read_value("policy", group.policy);
   try {
     parse_fetch_policy(group.policy);

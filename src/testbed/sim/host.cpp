@@ -28,8 +28,16 @@ Host::Host(ShardContext& context, NodeIndex index, TrueTime start_time)
       ingress_(context.world, index),
       egress_(context, index) {
   if (const CpuProfile& cpu = get_profile().cpu; cpu.core_count > 0) {
+    const auto find_peer = [&context](const Endpoint& peer) -> PeerTransport {
+      const NodeIndex node = find_simulated_node(peer);
+      const Network::Route* route = context.network.find_route(node);
+      if (route == nullptr || !context.world.get_viewers().contains_node(node)) return {};
+      const ViewerTransport transport = context.world.get_scenario().viewers[route->peer_group].transport;
+      // A node's profile is rarely in the cache.
+      return {transport, transport == ViewerTransport::kNative ? 0 : context.world.get_node(node).link.loss_ratio};
+    };
     loop_ = std::make_unique<ServerLoop>(cpu, context.world.get_scenario().cpu_costs, now_,
-                                         context.world.derive_seed(RandomPurpose::kCpu, index, 1));
+                                         context.world.derive_seed(RandomPurpose::kCpu, index, 1), find_peer);
   }
 }
 

@@ -8,8 +8,12 @@
 
 namespace braidcast {
 
-ServerLoop::ServerLoop(const CpuProfile& profile, const CpuCosts& costs, LinkTime start_time, std::uint64_t random_seed)
-    : cpu_(profile, start_time, random_seed), costs_(costs), buffer_capacity_(profile.receive_buffer_datagram_count) {}
+ServerLoop::ServerLoop(const CpuProfile& profile, const CpuCosts& costs, LinkTime start_time, std::uint64_t random_seed,
+                       TransportCostModel::PeerFinder find_peer)
+    : cpu_(profile, start_time, random_seed),
+      costs_(costs),
+      transports_(costs, std::move(find_peer)),
+      buffer_capacity_(profile.receive_buffer_datagram_count) {}
 
 void ServerLoop::enqueue_datagram(const Datagram& datagram) {
   const auto index = static_cast<std::size_t>(classify_datagram(datagram.payload));
@@ -25,6 +29,7 @@ void ServerLoop::enqueue_datagram(const Datagram& datagram) {
 
 void ServerLoop::discard_datagrams() {
   buffers_ = {};
+  transports_.close_sessions();
   datagram_count_ = 0;
 }
 
@@ -59,7 +64,8 @@ SocketBuffer::Entry ServerLoop::read_datagram(LinkTime now, TimePoint clock_read
   constexpr double kSystemCallShare = 0.4;  // Of `receive_us`.
   const bool is_discarded = type == MessageType::kRequest && clock_reading - entry.header.arrival_time > kMaxRequestAge;
   cpu_.add_work(now, costs_.receive_us * (is_discarded ? kSystemCallShare : 1) +
-                         (type == MessageType::kHello ? costs_.handshake_us : 0));
+                         (type == MessageType::kHello ? costs_.handshake_us : 0) +
+                         transports_.charge_received_datagram(now, entry.get_datagram().source));
   if (type != MessageType::kMedia) {
     ++counters_.received_count;
     counters_.total_age += clock_reading - entry.header.arrival_time;
@@ -80,7 +86,9 @@ LinkTime ServerLoop::charge_burst(LinkTime now, const Burst& burst) {
   last_destination = burst.destination;
   last_message.assign(burst.message.begin(), packet_count == 0 ? burst.message.end() : burst.message.begin());
   ++(packet_count > 0 ? counters_.burst_count : counters_.lone_message_count);
-  const LinkTime end_time = cpu_.add_work(now, costs_.send_us + costs_.packet_us * packet_count);
+  const double transport_us =
+      transports_.compute_send_cost_us(burst.destination, packet_count + (burst.message.empty() ? 0 : 1));
+  const LinkTime end_time = cpu_.add_work(now, costs_.send_us + costs_.packet_us * packet_count + transport_us);
   // A scaled-down CPU must not spread a train of UplinkProbes as a slow link does.
   const LinkTime unscaled_end_time = std::max(send_time_, now) + from_seconds(costs_.send_us * 1e-6);
   return send_time_ = packet_count > 0 ? end_time : std::min(end_time, unscaled_end_time);

@@ -3,6 +3,7 @@
 #include "protocol/receive_queue.h"
 #include "testbed/sim/cpu_model.h"
 #include "testbed/sim/socket_buffer.h"
+#include "testbed/sim/transport_cost_model.h"
 
 namespace braidcast {
 
@@ -22,10 +23,12 @@ class ServerLoop {
  public:
   enum class Step : std::uint8_t { kWait, kReadDatagram, kRunTimers };
 
-  ServerLoop(const CpuProfile& profile, const CpuCosts& costs, LinkTime start_time, std::uint64_t random_seed);
+  ServerLoop(const CpuProfile& profile, const CpuCosts& costs, LinkTime start_time, std::uint64_t random_seed,
+             TransportCostModel::PeerFinder find_peer = {});
 
   // Drops `datagram` if its buffer is full.
   void enqueue_datagram(const Datagram& datagram);
+  // At the end of the process, which also ends its sessions.
   void discard_datagrams();
 
   // `timer_time` is that of the process's next timer.
@@ -43,6 +46,7 @@ class ServerLoop {
  private:
   CpuModel cpu_;
   CpuCosts costs_;
+  TransportCostModel transports_;
   int buffer_capacity_;  // Of ReceiveQueue::kViewer, in datagrams.
   std::array<SocketBuffer, kReceiveQueues.size()> buffers_;
   int datagram_count_ = 0;            // In all buffers.

@@ -25,6 +25,21 @@ TEST(CpuLimitTest, ChargesEachMessageAndReportsAFaultInTheTimeline) {
   }
 }
 
+TEST(CpuLimitTest, ChargesABrowserForItsOwnTransport) {
+  const auto measure_utilization = [](const std::string& transport) {
+    std::string scenario = kScenario + R"(
+      cpu_costs = {webtransport = {packet_us = 1, ack_us = 0}, websocket = {packet_us = 0, ack_us = 10}})";
+    scenario.insert(scenario.find("join_s"), "transport = '" + transport + "', ");
+    const Report report = simulate_scenario(scenario).report;
+    EXPECT_TRUE(check_report(report));
+    return report.diagnostics.at("cpu/timeline/00007/utilization");
+  };
+  const double native_utilization = measure_utilization("native");
+  const double utilization_per_packet_us = 40 * 450 * 1e-6 / (4 * 0.05);
+  EXPECT_NEAR((measure_utilization("webtransport") - native_utilization) / utilization_per_packet_us, 1, 0.2);
+  EXPECT_NEAR((measure_utilization("websocket") - native_utilization) / utilization_per_packet_us, 3, 0.6);
+}
+
 TEST(CpuLimitTest, GivesTheSameReportForAnyThreadCount) {
   const std::string scenario = kScenario + R"(
     publisher = {cpu_cores = 1, stall_ms = 20, stall_every_s = 1}

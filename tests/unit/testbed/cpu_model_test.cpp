@@ -33,6 +33,18 @@ TEST(CpuModelTest, CountsNeitherAPauseAsIdleNorTheShareOfOthersAsSpare) {
   EXPECT_EQ(times.spare, 9ms);
 }
 
+TEST(TransportCostModelTest, ChargesAHandshakeAtTheStartAfterAnIdleTimeoutAndAfterARestart) {
+  TransportCostModel model({.webtransport = {.session_us = 300}}, [](const Endpoint& peer) {
+    return PeerTransport{peer.port == 1 ? ViewerTransport::kWebTransport : ViewerTransport::kNative};
+  });
+  const Endpoint browser{.port = 1};
+  EXPECT_EQ(model.charge_received_datagram(0s, {}), 0);
+  for (const auto& [time, expected_us] : {std::pair(0s, 300), {29s, 0}, {58s, 0}, {89s, 300}, {90s, 0}})
+    EXPECT_EQ(model.charge_received_datagram(time, browser), expected_us);
+  model.close_sessions();
+  EXPECT_EQ(model.charge_received_datagram(91s, browser), 300);
+}
+
 TEST(ServerLoopTest, DropsAtAFullBufferAndChargesForWhatItReads) {
   ServerLoop loop({.core_count = 1, .receive_buffer_datagram_count = 4800}, {.receive_us = 5, .handshake_us = 95}, 0ns,
                   /*random_seed=*/1);
