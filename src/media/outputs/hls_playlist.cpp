@@ -1,6 +1,6 @@
 #include "media/outputs/hls_playlist.h"
 
-#include <fmt/core.h>
+#include <fmt/chrono.h>
 
 #include <algorithm>
 
@@ -29,6 +29,14 @@ std::string format_digest(const std::vector<SharedBytes>& pieces) {
   return fmt::format("{:020}", prefix);
 }
 
+// Section 4.3.2.6. The publisher signs the broadcast time, so all origins give a media segment the same date.
+std::string format_date_tag(const Commit& commit) {
+  const Duration unix_time = (commit.descriptor.ingest_time - commit.ingest_delay).time_since_epoch();
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(unix_time);
+  return fmt::format("#EXT-X-PROGRAM-DATE-TIME:{:%FT%T}.{:03}Z\n", fmt::gmtime(seconds.count()),
+                     (unix_time - seconds) / 1ms);
+}
+
 }  // namespace
 
 void HlsPlaylist::append_segment(const PlayerSegment& segment, const GroupPosition& position,
@@ -50,6 +58,7 @@ void HlsPlaylist::append_segment(const PlayerSegment& segment, const GroupPositi
     close_group();
     open_group_ = {position, segment.flags.starts_with_keyframe, needs_references, segment.position == 0s,
                    ingest_time_};
+    if (segment.commit) open_group_->date_tag = format_date_tag(*segment.commit);
     if (tables) open_group_->pieces.push_back(tables);  // Section 3.2.
   }
   if (!open_group_) return;
@@ -94,7 +103,7 @@ std::optional<std::string> HlsPlaylist::format_playlist(bool must_be_complete) c
   }
   for (auto group = first; group != groups_.end(); ++group) {
     if (group->position.follows_break) text += "#EXT-X-DISCONTINUITY\n";
-    text += fmt::format("#EXTINF:{:.3f},\n{}\n", to_seconds(group->duration), group->uri);
+    text += fmt::format("{}#EXTINF:{:.3f},\n{}\n", group->date_tag, to_seconds(group->duration), group->uri);
   }
   if (has_ended_) text += "#EXT-X-ENDLIST\n";
   return text;

@@ -53,6 +53,7 @@ class HlsPlaylist {
     bool needs_references = false;  // It lies in a still picture, and the video may return without a keyframe.
     bool starts_stream = false;
     Duration ingest_time{};  // Of its first segment, as in `ingest_time_`.
+    std::string date_tag;
     Duration duration{};
     std::size_t size = 0;
     std::vector<SharedBytes> pieces;

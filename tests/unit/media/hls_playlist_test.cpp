@@ -40,6 +40,21 @@ TEST_F(HlsPlaylistTest, ListsNothingUntilItHasOverThreeTargetDurations) {
   EXPECT_THAT(playlist.format_playlist(), Optional(HasSubstr("MEDIA-SEQUENCE:1\n")));
 }
 
+TEST_F(HlsPlaylistTest, DatesEachMediaSegmentByTheBroadcastTimeOfItsFirstByte) {
+  Commit commit{.descriptor = {.ingest_time = StreamTime{1'800'000'000s + 257ms}}, .ingest_delay = 250ms};
+  for (const char letter : std::string_view("K-D")) {
+    segment = make_segment({++content}, {letter != '-', letter == 'D'});
+    segment.commit = commit;
+    position = advance_group(position, letter != '-', letter == 'D');
+    playlist.append_segment(segment, position, nullptr);
+    commit.descriptor.ingest_time += 1500ms;
+  }
+  playlist.end_stream();
+  EXPECT_THAT(playlist.format_playlist(),
+              Optional(HasSubstr("#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:00.007Z\n#EXTINF:2.000,\nhls/1.ts\n"
+                                 "#EXT-X-DISCONTINUITY\n#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:03.007Z\n#EXTINF")));
+}
+
 TEST_F(HlsPlaylistTest, CountsUnlistedDiscontinuitiesAndExpiresMediaSegments) {
   publish_seconds("KDKKKKKKK");
   EXPECT_THAT(playlist.format_playlist(),
