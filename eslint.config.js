@@ -5,5 +5,6 @@ import globals from 'globals';
 export default [
   js.configs.recommended,
   { languageOptions: { globals: { ...globals.browser, Hls: 'readonly', mpegts: 'readonly' } } },
+  { files: ['scripts/*.js', 'tests/browser/*.js'], languageOptions: { globals: globals.node } },
   { files: ['**/*.html'], plugins: { html } },
 ];

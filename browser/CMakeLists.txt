@@ -26,9 +26,6 @@ target_link_options(viewer.wasm PRIVATE -mexec-model=reactor -Qunused-arguments
                     LINKER:--strip-all,--stack-first,-z,stack-size=1048576)
 set_target_properties(viewer.wasm PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${site})
 
-set(shared_assets codecs.js icon.svg latency_controller.js live_player.js playback_state.js segment_record.js style.css
-    transmuxer.js fullscreen_message.js)
-list(TRANSFORM shared_assets PREPEND ${root}/web/)
 include(${root}/cmake/NpmPackage.cmake)
 fetch_mpegts_js(mpegts_js_path)
 fetch_hls_js(hls_js_path)
@@ -38,8 +35,31 @@ foreach(path ${mpegts_js_path} ${hls_js_path})
   file(READ ${path} script)
   file(WRITE ${site}/${name} "(function () {\n${script}\n}).call(globalThis);\n")
 endforeach()
-file(GLOB assets CONFIGURE_DEPENDS site/*)
-foreach(asset ${assets} ${shared_assets})
-  cmake_path(GET asset FILENAME name)
-  configure_file(${asset} ${site}/${name} COPYONLY)
+
+# The scripts of both pages import each other as siblings.
+set(sources ${CMAKE_BINARY_DIR}/modules)
+file(GLOB scripts CONFIGURE_DEPENDS site/*.js ${root}/web/*.js)
+foreach(script ${scripts})
+  cmake_path(GET script FILENAME name)
+  configure_file(${script} ${sources}/${name} COPYONLY)
 endforeach()
+foreach(asset site/index.html site/page.css ${root}/web/icon.svg ${root}/web/style.css)
+  configure_file(${asset} ${site} COPYONLY)
+endforeach()
+
+# Each bundle has only the syntax of the oldest supported browsers. Those lack module workers.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS oldest_browsers.json)
+file(READ oldest_browsers.json oldest_browsers)
+string(JSON chrome_version GET ${oldest_browsers} chrome)
+string(JSON safari_version GET ${oldest_browsers} safari)
+function(add_bundle name format)
+  list(TRANSFORM ARGN PREPEND --external:./)
+  add_custom_command(OUTPUT ${site}/${name} DEPENDS ${scripts} oldest_browsers.json WORKING_DIRECTORY ${sources}
+                     COMMAND esbuild ${name} --bundle --format=${format} ${ARGN} --outfile=${site}/${name}
+                             --target=chrome${chrome_version},safari${safari_version} --log-level=warning)
+  add_custom_target(bundle_${name} ALL DEPENDS ${site}/${name})
+endfunction()
+add_bundle(page.js esm braidcast.js)
+add_bundle(braidcast.js esm live_player.js mpegts.js)
+add_bundle(live_player.js esm)
+add_bundle(worker.js iife)

@@ -15,5 +15,6 @@ check_files /usr/bin/python3 -m mypy --strict < <(list_files '*.py' ':!tests/')
 npm ci --prefer-offline --ignore-scripts --no-audit --no-fund --loglevel=error || status=1
 check_files node_modules/.bin/eslint < <(list_files '*.js' '*.mjs' '*.html')
 for project in . issuers/node; do node_modules/.bin/tsc --project "$project" || status=1; done
+node scripts/check_browser_support.js || status=1
 check_files scripts/run_clang_tidy.py < <(list_files '*.cpp')
 exit "$status"

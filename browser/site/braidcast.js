@@ -77,7 +77,7 @@ export class BraidcastPlayer extends EventTarget {
     }, { signal: this.#listeners.signal });
     if (window.WebTransport && this.#options.codecs.length > 0) {
       this.#livePlayer = new LivePlayer(video, lastFrame);
-      this.#worker = new Worker(new URL('worker.js', import.meta.url), { type: 'module' });
+      this.#worker = new Worker(new URL('worker.js', import.meta.url));
       this.#worker.onmessage = ({ data }) => this.#handleEvent(data);
       this.#worker.onerror = ({ message }) => this.#handleEvent({ type: 'error', message: message ?? 'worker.js did not load' });
       this.#startViewer();

@@ -12,7 +12,7 @@ export const FIXED_ADDRESS_LIFETIME_S = 6 * 3600;
  * @param {string} text
  */
 export function removeCredentials(text) {
-  return text.replaceAll(/\?credential=\w+/g, '');
+  return text.replace(/\?credential=\w+/g, '');
 }
 
 export class CdnAccess {

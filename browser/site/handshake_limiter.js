@@ -1,6 +1,8 @@
 // Decides when a session may be opened. Chromium remembers a failed handshake for up to 5 minutes, and each one doubles
 // the delay of all later ones: 7 cause 0.6 s, and 14 a minute. See journal/browser-viewer.md.
 
+import { makeTimeoutSignal } from './timeout_signal.js';
+
 const FAILURE_MEMORY_MS = 300_000;
 // All of them fail if the home link does.
 const MAX_PENDING_COUNT = 6;
@@ -76,7 +78,7 @@ export class HandshakeLimiter {
     const intervalMs = Math.min(LINK_CHECK_INTERVAL_MS + (now - this.#lastEndTime) / 50, MAX_LINK_CHECK_INTERVAL_MS);
     if (now - this.#linkCheckTime < intervalMs) return false;
     this.#linkCheckTime = now;
-    fetch(import.meta.url, { method: 'HEAD', cache: 'no-store', signal: AbortSignal.timeout(LINK_CHECK_TIMEOUT_MS) })
+    fetch(location.href, { method: 'HEAD', cache: 'no-store', signal: makeTimeoutSignal(LINK_CHECK_TIMEOUT_MS) })
       .then(() => (this.#linkAnswer = { checkTime: now, time: performance.now() }), () => this.#recordLinkFailure(now));
     return false;
   }
@@ -105,7 +107,7 @@ export class HandshakeLimiter {
       return !this.#isThrottled && !hasContact && now - this.#startTime >= LINK_CHECK_INTERVAL_MS;
     }
     if (sessionCount >= MIN_SENDER_COUNT + (this.#endTimes.has(address) ? 0 : MIN_SPARE_COUNT)) {
-      const failureAgeMs = now - (this.#failures.at(-1)?.time ?? -Infinity);
+      const failureAgeMs = now - (this.#failures.slice(-1)[0]?.time ?? -Infinity);
       return failureAgeMs >= OPTIONAL_RETRY_DELAY_MS * 2 ** this.#failures.length && endAgeMs >= RECONNECT_DELAY_MS;
     }
     const hasFailed = this.#failedAddresses.has(address);

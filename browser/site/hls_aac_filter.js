@@ -34,10 +34,10 @@ export class HlsAacFilter {
     const pesPackets = [];
     for (const packet of listPackets(media).filter((each) => readPid(each, 1) === pid)) {
       if (packet[1] & 0x40) pesPackets.push([]);
-      pesPackets.at(-1)?.push(packet);
+      pesPackets.slice(-1)[0]?.push(packet);
     }
     const configurations = pesPackets.map(listConfigurations);
-    const lastConfiguration = configurations.flat().at(-1) ?? this.#configuration;
+    const lastConfiguration = configurations.flat().slice(-1)[0] ?? this.#configuration;
     this.#configuration ??= lastConfiguration;
     /**
      * @param {unknown} _

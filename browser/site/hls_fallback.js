@@ -4,6 +4,7 @@ import { CdnAccess, FIXED_ADDRESS_LIFETIME_S, removeCredentials } from './cdn_ac
 import { correctMpegAudioTimestamps } from './hls_mpeg_audio.js';
 import { HlsSegmentAdapter } from './hls_segment_adapter.js';
 import { describeStreamState, isAccessDenial } from './playback_state.js';
+import { makeTimeoutSignal } from './timeout_signal.js';
 
 const CONTROL_INTERVAL_MS = 2000;
 const PLAYLIST_TIMEOUT_MS = 5000;
@@ -193,7 +194,7 @@ export class HlsFallback {
     const { currentTime, paused, seeking } = this.#video;
     if (!paused && !seeking && currentTime > this.#progress.position) {
       this.#progress.time = performance.now();
-      const fragment = this.#hls?.latestLevelDetails?.fragments.findLast(({ start }) => start < currentTime);
+      const fragment = this.#hls?.latestLevelDetails?.fragments.filter(({ start }) => start < currentTime).pop();
       if (fragment) this.#playedUrl = removeCredentials(fragment.url);
     }
     this.#progress.position = currentTime;
@@ -248,7 +249,7 @@ export class HlsFallback {
   async #fetchPlaylistState() {
     // A browser remembers a failed import by its URL.
     if (!window.Hls) await import(`./hls.light.min.js#${performance.now()}`);
-    const signal = AbortSignal.timeout(PLAYLIST_TIMEOUT_MS);
+    const signal = makeTimeoutSignal(PLAYLIST_TIMEOUT_MS);
     const { response, denial } = await this.#access.fetchPlaylist({ cache: 'no-store', signal });
     if (isAccessDenial(denial)) return denial;
     if (response.status === 503) return this.#progress.time > 0 ? 'source_stopped' : 'no_playlist';

@@ -75,7 +75,7 @@ export class HlsFrameJoiner {
     const previousPackets = isContinuation ? this.#heldPackets : [];
     const packets = listPackets(media);
     const frameStarts = packets.filter(startsFrame);
-    const mayEndInFrame = frameStarts.length > 1 && !hasStuffing(packets.findLast(isVideo));
+    const mayEndInFrame = frameStarts.length > 1 && !hasStuffing(packets.filter(isVideo).pop());
     const wholeFrameStarts = mayEndInFrame ? frameStarts.slice(0, -1) : frameStarts;
     const firstHeldPacket = frameStarts[holdsGroup ? countContiguousFrames(wholeFrameStarts) : wholeFrameStarts.length];
     const tail = firstHeldPacket ? packets.splice(packets.indexOf(firstHeldPacket)) : [];

@@ -1,5 +1,7 @@
 // Finds out why no server of the stream answers. A failed WebTransport handshake names no cause.
 
+import { makeTimeoutSignal } from './timeout_signal.js';
+
 const CHECK_INTERVAL_MS = 3000;
 const CHECK_TIMEOUT_MS = 5000;
 
@@ -9,7 +11,7 @@ const CHECK_TIMEOUT_MS = 5000;
  * @returns {Promise<PageConfig | null>}
  */
 async function fetchConfig(url) {
-  const response = await fetch(url, { cache: 'no-cache', signal: AbortSignal.timeout(CHECK_TIMEOUT_MS) });
+  const response = await fetch(url, { cache: 'no-cache', signal: makeTimeoutSignal(CHECK_TIMEOUT_MS) });
   const config = await response.json().catch(() => {});
   return config?.version === 1 && config.certificates?.sha256 && config.seeders ? config : null;
 }

@@ -1,11 +1,11 @@
 """The WebAssembly viewer, in real browsers."""
-from pathlib import Path
+import subprocess
 
 import pytest
 
 from browser_site import BROWSERS, start_relayed_seeder, start_seeders_behind_link
 from players import start_nginx, start_server_viewer
-from processes import allocate_address, run_braidcast, wait_until
+from processes import REPOSITORY, allocate_address, run_braidcast, wait_until
 from streams import assert_gaps_cover_skips
 from test_failover import start_feed
 
@@ -175,9 +175,7 @@ def test_many_webtransport_viewers_join_at_once(deployment, long_sample_path):
     assert result.returncode == 0, result.stderr
 
 
-def test_congested_session_keeps_only_the_latest_requests(site):
-    page = "datagram_writer_test.html"
-    (site.directory / page).symlink_to(Path(__file__).with_name(page))
-    browser = site.start_browser("chromium", page=page)
-    events = wait_until(lambda: browser.read_events("written"), "the page's result", 60)
-    assert events[0]["values"] == [0, 1, 2, 3, 4, 5, 98, 99]
+def test_scripts_pass_their_unit_tests():
+    result = subprocess.run(["node", "--test", *(REPOSITORY / "tests" / "browser").glob("*_test.js")],
+                            capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout
