@@ -43,7 +43,8 @@ void Fetcher::add_sender(TimePoint now, const ConnectionOffer& offer, DataRate d
 
 bool Fetcher::is_alias_of_sender(const ConnectionOffer& offer) const {
   return offer.process_id != 0 && std::ranges::any_of(state_.paths, [&](const auto& path) {
-           return path->get_process_id() == offer.process_id && path->get_endpoint() != offer.endpoint;
+           return path->get_process_id() == offer.process_id && path->get_endpoint() != offer.endpoint &&
+                  path->get_endpoint().transport == offer.endpoint.transport;
          });
 }
 

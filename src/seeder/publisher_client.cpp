@@ -40,6 +40,7 @@ PublisherClient::PublisherClient(const PublisherClientConfig& config, const Stre
       members_(members),
       output_(output),
       random_(derive_random_seed(config.entropy, "relay choice")),
+      websocket_url_(config.websocket_url),
       state_{.advertised_endpoint = config.advertised_endpoint,
              .upload_cap = config.upload_cap,
              .process_token = derive_random_seed(config.entropy, "process token"),
@@ -323,7 +324,7 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   start_activity_timeout(now, route);
   update_acknowledgements(now);
   Heartbeat heartbeat = state_;
-  heartbeat.member_extensions = MemberRecord::Extensions::make_default();
+  heartbeat.member_extensions = encode_member_extensions(websocket_url_);
   route.session.stamp_heartbeat(now, heartbeat);
   if (!route.publisher) heartbeat.process_token = compute_process_id(state_.process_token);
   heartbeat.corruption_reports = corruption_reports_.list_reports(now);

@@ -2,6 +2,7 @@
 
 #include "common/random.h"
 #include "protocol/node.h"
+#include "protocol/websocket_url.h"
 #include "replicate/member_table.h"
 #include "replicate/stream_position.h"
 #include "seeder/heartbeat_session.h"
@@ -18,6 +19,7 @@ struct PublisherClientConfig {
   DataRate upload_cap;
   SiteId site = kDefaultSite;
   PoolTag pool_tag = 0;
+  std::optional<WebSocketUrl> websocket_url;
 };
 
 // A seeder's side of the control protocol. It sends heartbeats to every configured publisher, and through random peers
@@ -134,7 +136,8 @@ class PublisherClient {
   NodeOutput& output_;
   Random random_;
   std::vector<Route> routes_;  // The route through peers is last.
-  Heartbeat state_;            // The fields that are the same on all routes.
+  std::optional<WebSocketUrl> websocket_url_;
+  Heartbeat state_;  // The fields that are the same on all routes.
   StreamClockBound clock_;
   SegmentNumber stopped_epoch_ = 0;    // From an EpochReport, until its publisher answers.
   SegmentNumber progress_number_ = 0;  // The epoch or the newest commit, and since when.

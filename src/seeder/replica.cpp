@@ -34,7 +34,7 @@ Replica::Replica(const ReplicaConfig& config, const Server& server, UplinkProber
       members_(verifier_),
       store_(output_),
       publisher_client_({control_key_, config.entropy, config.publishers, config.advertised_endpoint, config.upload_cap,
-                         config.site, config.pool_tag},
+                         config.site, config.pool_tag, config.websocket_url},
                         position_, members_, output_),
       monitor_(control_key_, config.upload_cap, config.entropy, store_, members_, output_),
       selector_(members_, fetcher_, output_, config.upload_cap, derive_random_seed(config.entropy, "peer choice")),

@@ -26,6 +26,7 @@ struct ReplicaConfig {
   FinalCommitStorage final_commit_storage;
   SiteId site = kDefaultSite;
   PoolTag pool_tag = 0;
+  std::optional<WebSocketUrl> websocket_url;
 };
 
 struct ReplicaStatistics {

@@ -26,6 +26,7 @@ struct SeederConfig {
   SiteId site = kDefaultSite;
   PoolTag pool_tag = 0;         // For a driver that knows the host names. With 0, it derives from the endpoints.
   std::vector<Endpoint> peers;  // From which it learns of the named streams. It may be among them.
+  std::optional<WebSocketUrl> websocket_url;  // At which its driver accepts viewers.
 };
 
 // The base is that of the default stream, or without one that of any stream that accepts viewers.

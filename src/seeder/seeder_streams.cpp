@@ -25,7 +25,8 @@ Replica& Seeder::add_replica(const SeederKey& key, const std::vector<Endpoint>& 
       .signature_cache = config_.signature_cache,
       .final_commit_storage = make_final_commit_storage(key),
       .site = config_.site,
-      .pool_tag = config_.pool_tag};
+      .pool_tag = config_.pool_tag,
+      .websocket_url = config_.websocket_url};
   return replicas_.add_replica(std::make_unique<Replica>(config, server_, prober_, capped_output_));
 }
 

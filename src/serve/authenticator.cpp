@@ -23,7 +23,8 @@ bool may_fetch_stream(const Claims& claims, const SeederKey& stream_key) {
 std::uint64_t compute_cookie(const MacKey& key, std::int64_t period, const Endpoint& source, std::uint64_t value,
                              const Claims& claims) {
   const auto address = std::bit_cast<std::array<std::uint64_t, 2>>(source.address);
-  const std::uint64_t port_and_role = source.port | static_cast<std::uint64_t>(claims.role) << 16;
+  const std::uint64_t port_and_role =
+      source.port | static_cast<std::uint64_t>(claims.role) << 16 | static_cast<std::uint64_t>(source.transport) << 24;
   const std::array words{address[0], address[1],      port_and_role,       static_cast<std::uint64_t>(period),
                          value,      claims.token_id, claims.expiry_unix_s};
   return compute_mac(key, std::bit_cast<ByteArray<sizeof(words)>>(words));

@@ -37,40 +37,82 @@ CandidatePool::CandidatePool(const std::vector<Endpoint>& bootstrap_seeders, con
     : verifier_(verifier), random_(random_seed), expiry_random_(~random_seed), has_sessions_(has_sessions) {
   candidates_.reserve(kMaxCandidateCount);
   set_bootstrap_seeders(bootstrap_seeders);
-  // Probes follow the order of the candidates, and the whole audience has the same list. Handshakes can delay them.
-  if (!has_sessions && candidates_.size() <= kMaxUnshuffledCount) return;
-  for (std::size_t count = candidates_.size(); count > 1; --count)
-    std::swap(candidates_[count - 1], candidates_[random_.draw_index(count)]);
+  if (has_sessions || candidates_.size() > kMaxUnshuffledCount) shuffle_candidates(candidates_);
+}
+
+// Probes follow the order of the candidates, and the whole audience has the same list. Handshakes can delay them.
+void CandidatePool::shuffle_candidates(std::vector<Candidate>& candidates) {
+  for (std::size_t count = candidates.size(); count > 1; --count)
+    std::swap(candidates[count - 1], candidates[random_.draw_index(count)]);
 }
 
 void CandidatePool::set_bootstrap_seeders(const std::vector<Endpoint>& seeders) {
+  set_bootstrap_endpoints(Transport::kDatagram, seeders);
+}
+
+void CandidatePool::set_bootstrap_urls(const std::vector<WebSocketUrl>& urls) {
+  std::vector<Endpoint> seeders;
+  for (const WebSocketUrl& url : urls) urls_[seeders.emplace_back(make_websocket_endpoint(url))] = url;
+  set_bootstrap_endpoints(Transport::kWebSocket, seeders);
+  shuffle_candidates(get_candidates(Transport::kWebSocket));
+}
+
+void CandidatePool::set_bootstrap_endpoints(Transport transport, const std::vector<Endpoint>& seeders) {
+  std::vector<Candidate>& candidates = get_candidates(transport);
   const auto is_listed = [&](const Candidate& each) { return std::ranges::count(seeders, each.get_endpoint()) > 0; };
   // A name whose addresses keep changing must not grow the pool.
-  if (is_full()) {
-    std::erase_if(candidates_, [&](const Candidate& each) {
+  if (candidates.size() >= kMaxCandidateCount) {
+    std::erase_if(candidates, [&](const Candidate& each) {
       return each.is_bootstrap && !is_listed(each) && each.unanswered_probe_count > 0;
     });
   }
-  for (Candidate& candidate : candidates_) candidate.is_bootstrap = is_listed(candidate);
-  for (const Endpoint& endpoint : seeders) add_candidate({.endpoint = endpoint}, true);
+  for (Candidate& candidate : candidates) candidate.is_bootstrap = is_listed(candidate);
+  for (const Endpoint& endpoint : seeders) add_candidate(endpoint, {.endpoint = endpoint}, true);
+}
+
+void CandidatePool::select_transport(Transport transport) {
+  if (std::exchange(transport_, transport) == transport) return;
+  candidates_.swap(unselected_candidates_);
+  // The probes that failed were lost with the transport, and say nothing about the seeders.
+  for (Candidate& candidate : candidates_) candidate.unanswered_probe_count = 0;
+  for (const Candidate& candidate : unselected_candidates_) {
+    if (candidate.record.signature != Signature{}) add_member(candidate.record);
+  }
+}
+
+const WebSocketUrl* CandidatePool::find_url(const Endpoint& endpoint) const {
+  const auto entry = urls_.find(endpoint);
+  return entry == urls_.end() ? nullptr : &entry->second;
+}
+
+Endpoint CandidatePool::get_member_endpoint(const Endpoint& endpoint) {
+  const Candidate* candidate = endpoint.is_reliable() ? find_candidate(endpoint) : nullptr;
+  return candidate != nullptr ? candidate->record.endpoint : endpoint;
 }
 
 Candidate* CandidatePool::find_candidate(const Endpoint& endpoint) {
-  const auto candidate = std::ranges::find(candidates_, endpoint, &Candidate::get_endpoint);
-  return candidate == candidates_.end() ? nullptr : &*candidate;
+  std::vector<Candidate>& candidates = get_candidates(endpoint.transport);
+  const auto candidate = std::ranges::find(candidates, endpoint, &Candidate::get_endpoint);
+  return candidate == candidates.end() ? nullptr : &*candidate;
 }
 
 bool CandidatePool::is_full() const { return candidates_.size() >= kMaxCandidateCount; }
 
-void CandidatePool::add_candidate(const MemberRecord& record, bool is_bootstrap) {
-  if (Candidate* known_candidate = find_candidate(record.endpoint)) return update_record(*known_candidate, record);
+void CandidatePool::add_member(const MemberRecord& record) {
+  if (transport_ == Transport::kDatagram) return add_candidate(record.endpoint, record, false);
+  if (const auto url = find_websocket_url(record)) add_candidate(make_websocket_endpoint(*url), record, false);
+}
+
+void CandidatePool::add_candidate(const Endpoint& endpoint, const MemberRecord& record, bool is_bootstrap) {
+  if (Candidate* known_candidate = find_candidate(endpoint)) return update_record(*known_candidate, record);
   const Candidate candidate{.record = record,
+                            .endpoint = endpoint,
                             .is_bootstrap = is_bootstrap,
                             .is_verified = is_bootstrap,
                             .is_remote = record.site != nearest_site_,
                             .tie_break = static_cast<float>(random_.draw_between(1.0, 1.25))};
   if (is_bootstrap || !is_full()) {
-    candidates_.push_back(candidate);
+    get_candidates(endpoint.transport).push_back(candidate);
     return;
   }
   Candidate& other = candidates_[random_.draw_index(candidates_.size())];
@@ -85,6 +127,9 @@ void CandidatePool::update_record(Candidate& candidate, const MemberRecord& reco
   // The bootstrap list states no caps. A cap only orders probes, so it needs no verification.
   if (candidate.is_bootstrap && candidate.is_verified && candidate.record.upload_cap == DataRate{})
     candidate.record.upload_cap = record.upload_cap;
+  // Nor does a bootstrap URL state the address by which corruption reports name its seeder.
+  if (candidate.record.endpoint.is_reliable() && verify_record(record, verifier_))
+    candidate.record.endpoint = record.endpoint;
   const PoolTag expected_tag = candidate.record.pool_tag != 0 ? candidate.record.pool_tag : pool_tag_.value_or(0);
   if (record.pool_tag != expected_tag && record.issue_time > candidate.record.issue_time &&
       verify_record(record, verifier_))
@@ -122,7 +167,7 @@ void CandidatePool::add_welcome(const ConnectionOffer& offer, const Welcome& wel
       candidate->avoided_until = kDistantPast;
     }
   }
-  for (const MemberRecord& member : welcome.members) add_candidate(member, false);
+  for (const MemberRecord& member : welcome.members) add_member(member);
 }
 
 void CandidatePool::update_nearest_site(const Candidate& answered_candidate) {
@@ -215,7 +260,9 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
       candidates_.erase(std::next(candidate).base());
       continue;
     }
-    candidate->is_verified = true;
+    if (!std::exchange(candidate->is_verified, true) && candidate->endpoint.is_reliable()) {
+      if (const auto url = find_websocket_url(candidate->record)) urls_.emplace(candidate->endpoint, *url);
+    }
     candidate->probe_time = now;
     if (++candidate->unanswered_probe_count > kRetryProbeCount) candidate->offer = {};
     // Monitoring derives the duration of a probe cycle from this.

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <map>
+
 #include "common/random.h"
 #include "fetch/viewer_fetcher.h"
+#include "protocol/websocket_url.h"
 
 namespace braidcast {
 
@@ -10,7 +13,8 @@ enum class Shortage : std::uint8_t { kNone, kSenderCount, kRate };
 
 struct Candidate {
   MemberRecord record;
-  bool is_bootstrap = false;  // Named by the user, so it needs no signature and is never forgotten.
+  Endpoint endpoint = record.endpoint;  // Or that of its WebSocket URL.
+  bool is_bootstrap = false;            // Named by the user, so it needs no signature and is never forgotten.
   bool is_verified = false;
   bool has_corruption_flag = false;
   bool is_remote = false;  // It is not in the nearest site.
@@ -27,7 +31,7 @@ struct Candidate {
 
   // As corrupting, by other viewers.
   [[nodiscard]] bool is_reported() const { return has_corruption_flag || offer.load.is_corrupting; }
-  [[nodiscard]] const Endpoint& get_endpoint() const { return record.endpoint; }
+  [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint; }
   [[nodiscard]] bool is_eligible(TimePoint now, Shortage shortage) const {
     return shortage == Shortage::kRate || now >= (shortage == Shortage::kSenderCount ? retrial_time : avoided_until);
   }
@@ -35,6 +39,7 @@ struct Candidate {
 
 // The seeders that a viewer knows. Seeders hand out capacity-weighted random samples of the pool, and the viewer keeps
 // the first that it learns for as long as they answer, so that each viewer has its own stable subset.
+// Each transport has its own candidates, and only those of the selected one are probed and listed.
 class CandidatePool {
  public:
   // With `has_sessions`, routine probes return to the same few candidates; see ViewerConfig.
@@ -43,6 +48,13 @@ class CandidatePool {
 
   // The previous bootstrap seeders become ordinary candidates.
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
+  void set_bootstrap_urls(const std::vector<WebSocketUrl>& urls);
+  void select_transport(Transport transport);
+  [[nodiscard]] Transport get_transport() const { return transport_; }
+  // The URL of a WebSocket endpoint that the viewer has sent to, or null.
+  [[nodiscard]] const WebSocketUrl* find_url(const Endpoint& endpoint) const;
+  // The address under which the pool knows the seeder at `endpoint`.
+  [[nodiscard]] Endpoint get_member_endpoint(const Endpoint& endpoint);
   // Routine probes are less frequent while the senders lack CPU time, unless they are the keep-alives of sessions.
   [[nodiscard]] int get_probe_interval_factor(const FetchState& state) const {
     return state.pool_delay > 0ms && !has_sessions_ ? 2 : 1;
@@ -64,7 +76,13 @@ class CandidatePool {
   [[nodiscard]] bool is_full() const;
 
  private:
-  void add_candidate(const MemberRecord& record, bool is_bootstrap);
+  std::vector<Candidate>& get_candidates(Transport transport) {
+    return transport == transport_ ? candidates_ : unselected_candidates_;
+  }
+  void set_bootstrap_endpoints(Transport transport, const std::vector<Endpoint>& seeders);
+  void shuffle_candidates(std::vector<Candidate>& candidates);
+  void add_member(const MemberRecord& record);
+  void add_candidate(const Endpoint& endpoint, const MemberRecord& record, bool is_bootstrap);
   void update_record(Candidate& candidate, const MemberRecord& record);
   void update_nearest_site(const Candidate& answered_candidate);
 
@@ -74,7 +92,10 @@ class CandidatePool {
   bool has_sessions_;
   std::optional<PoolTag> pool_tag_;  // Of the first seeder with a stream. It applies to seeders without a record.
   SiteId nearest_site_ = kDefaultSite;
+  Transport transport_ = Transport::kDatagram;
   std::vector<Candidate> candidates_;
+  std::vector<Candidate> unselected_candidates_;
+  std::map<Endpoint, WebSocketUrl> urls_;  // Only configured and verified ones. A sender may outlive its candidate.
 };
 
 }  // namespace braidcast

@@ -13,10 +13,10 @@ constexpr std::size_t kMaxStatementCount = 8;
 
 }  // namespace
 
-void CorruptionFlagExchange::report_corruption(TimePoint now, const Path& path, const PathList& senders,
-                                               NodeOutput& output) {
+void CorruptionFlagExchange::report_corruption(TimePoint now, const Path& path, const Endpoint& member_endpoint,
+                                               const PathList& senders, NodeOutput& output) {
   if (now < next_report_time_) return;
-  reported_seeder_ = path.get_endpoint();
+  reported_seeder_ = member_endpoint;
   next_report_time_ = now + kUnconfirmedReportInterval;
   for (const Path* sender : senders) {
     const std::optional<ClientConnection>& connection = sender->get_connection();

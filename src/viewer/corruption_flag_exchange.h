@@ -10,7 +10,8 @@ namespace braidcast {
 class CorruptionFlagExchange {
  public:
   // Tells the other `senders` about `path`, unless this viewer's previous report still lacks a corruption flag.
-  void report_corruption(TimePoint now, const Path& path, const PathList& senders, NodeOutput& output);
+  void report_corruption(TimePoint now, const Path& path, const Endpoint& member_endpoint, const PathList& senders,
+                         NodeOutput& output);
 
   // Replaces those of `source` and of its process, unless `corruption_flags` is empty: it may lack the room for them,
   // or a publisher.

@@ -28,6 +28,7 @@ int take_tokens(TimePoint now, TokenBucket& bucket, int count, int max_count, Du
 int ProbeBudget::take_probes(TimePoint now, int count, Duration search_duration) {
   if (senders_.get_state().pool_delay > 0ms) overload_time_ = now;
   const int candidate_count = senders_.get_pool().get_candidate_count();
+  if (candidate_count == 0) return 0;
   const int max_join_count = std::clamp(candidate_count, kMinJoinProbeCount, kMaxJoinProbeCount);
   if (senders_.get_contact().get_contact_time() == kDistantPast) {
     // An overloaded seeder drops Hellos, so silence is a reason to back off too.

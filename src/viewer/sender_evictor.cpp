@@ -69,7 +69,8 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
     if (has_false_clock || path->get_reputation().is_corrupt() || has_recent_corruption(now, *path))
       senders_.avoid_seeder(now, *path, kDishonestyBlockDuration);
     if (path->get_reputation().is_corrupt())
-      corruption_flags_.report_corruption(now, *path, senders_.list_active_paths(), output_);
+      corruption_flags_.report_corruption(now, *path, senders_.get_pool().get_member_endpoint(path->get_endpoint()),
+                                          senders_.list_active_paths(), output_);
     path->get_reputation().set_distrusted(
         check_excess_loss(now, senders_.get_state(), ranking, *path) || is_reported(now, *path) ||
         clock.is_contradicted(path->get_endpoint(), path->get_status().clock.epoch) ||
@@ -101,11 +102,12 @@ void SenderEvictor::apply_corruption_flags(TimePoint now) {
     corruption_flags_.add_corruption_flags(now, path->get_endpoint(), path->get_status().corruption_flags,
                                            path->get_process_id());
   for (Candidate& candidate : senders_.get_pool().get_candidates())
-    candidate.has_corruption_flag = corruption_flags_.has_corruption_flag(now, candidate.get_endpoint());
+    candidate.has_corruption_flag = corruption_flags_.has_corruption_flag(now, candidate.record.endpoint);
 }
 
 bool SenderEvictor::is_reported(TimePoint now, const Path& path) const {
-  return path.get_status().load.is_corrupting || corruption_flags_.has_corruption_flag(now, path.get_endpoint());
+  return path.get_status().load.is_corrupting ||
+         corruption_flags_.has_corruption_flag(now, senders_.get_pool().get_member_endpoint(path.get_endpoint()));
 }
 
 // At a takeover a sender counts as lagging until its next Status, which a poll brings within a round trip.

@@ -79,6 +79,7 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing, bool has_pla
   const SenderRanking ranking(state_, share_rate_);
   admission_.detect_shedding(now);
   evictor_.evict_senders(now, ranking);
+  migrate_sender(now, ranking);
   if (is_playing) add_emergency_sender(now, ranking);
   const bool has_enough_senders = admission_.check_admission(now, has_playout_begun) && add_senders(now, ranking);
   if (admission_.is_waiting()) {
@@ -122,6 +123,32 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing, bool has_pla
   const bool is_recent = now - probes_.get_urgency_start_time() < kUrgencyDuration;
   next_timeout_ = now + (is_urgent && is_recent ? kUrgentUpdateInterval : kUpdateInterval);
   if (is_playing && !is_commit_overdue) next_timeout_ = std::min(next_timeout_, fetcher_.get_commit_due_time() + 1ms);
+}
+
+void SenderSelector::select_transport(TimePoint now, Transport transport) {
+  if (senders_.get_pool().get_transport() == transport) return;
+  senders_.get_pool().select_transport(transport);
+  senders_.get_pool().send_probes(now, fetcher_, kMaxSenderCount);
+  next_timeout_ = now;
+}
+
+// Replaces a sender of the unselected transport. One that works stays until the previous replacement has answered.
+void SenderSelector::migrate_sender(TimePoint now, const SenderRanking& ranking) {
+  const auto is_unselected = [&](const Path* path) {
+    return path->get_endpoint().transport != senders_.get_pool().get_transport();
+  };
+  const PathList paths = senders_.list_active_paths();
+  if (std::ranges::none_of(paths, is_unselected)) return;
+  Candidate* candidate = senders_.find_best_candidate(now, ranking);
+  if (candidate == nullptr) return;
+  const Path* replaced_path = std::ranges::max(paths, {}, [&](const Path* path) {
+    return std::tuple(is_unselected(path), is_doubtful(now, *path),
+                      path->get_process_id() == candidate->offer.process_id);
+  });
+  const auto is_settled = [&](const Path* path) { return is_unselected(path) || path->is_open(); };
+  if (!is_doubtful(now, *replaced_path) && !std::ranges::all_of(paths, is_settled)) return;
+  senders_.retire_sender(*replaced_path, ranking);
+  senders_.add_sender(now, *candidate, share_rate_);
 }
 
 // A Welcome that was sent after the senders fell silent shows both that the link works and that its seeder is alive.

@@ -17,9 +17,11 @@ class SenderSelector {
   // `is_playing` is whether the viewer has played a segment. Until then it yields to others when the pool is full.
   // `has_playout_begun` is whether a segment that it misses counts as skipped.
   void update_senders(TimePoint now, bool is_playing, bool has_playout_begun);
+  void select_transport(TimePoint now, Transport transport);
 
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   [[nodiscard]] CandidatePool& get_pool() { return senders_.get_pool(); }
+  [[nodiscard]] const CandidatePool& get_pool() const { return senders_.get_pool(); }
   [[nodiscard]] int get_candidate_count() const { return senders_.get_pool().get_candidate_count(); }
   // When a seeder last answered, or kDistantPast.
   [[nodiscard]] bool is_waiting() const { return admission_.is_waiting(); }
@@ -30,6 +32,7 @@ class SenderSelector {
   void add_emergency_sender(TimePoint now, const SenderRanking& ranking);
   // Returns whether the senders suffice.
   bool add_senders(TimePoint now, const SenderRanking& ranking);
+  void migrate_sender(TimePoint now, const SenderRanking& ranking);
   void replace_smallest_sender(TimePoint now, const SenderRanking& ranking);
   void improve_senders(TimePoint now, const SenderRanking& ranking, bool has_enough_senders);
   void balance_load(TimePoint now, const SenderRanking& ranking);

@@ -32,8 +32,10 @@ Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
       selector_(CandidatePool(config.bootstrap_seeders, stream_verifier_.get_verifier(),
                               derive_random_seed(config.entropy, "candidates"), config.has_sessions),
                 fetcher_, output, derive_random_seed(config.entropy, "senders")),
-      playout_(config.live_delay, config.token.content_secret, fetcher_, output, config.outlives_stream),
-      bootstrap_seeders_(config.bootstrap_seeders) {}
+      playout_(config.live_delay, config.token.content_secret, fetcher_, output, config.outlives_stream) {
+  set_websocket_urls(config.websocket_urls);
+  selector_.get_pool().select_transport(config.transport);
+}
 
 void Viewer::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (!is_finished_) fetcher_.receive_datagram(now, datagram);
@@ -84,8 +86,12 @@ void Viewer::verify_clock(TimePoint now) {
 }
 
 void Viewer::set_bootstrap_seeders(const std::vector<Endpoint>& seeders) {
-  bootstrap_seeders_ = seeders;
   selector_.get_pool().set_bootstrap_seeders(seeders);
+}
+
+std::string Viewer::format_address(const Endpoint& endpoint) const {
+  const WebSocketUrl* url = find_websocket_url(endpoint);
+  return url != nullptr ? format_websocket_url(*url) : format_endpoint(endpoint);
 }
 
 void Viewer::check_contact(TimePoint now) {
@@ -101,8 +107,9 @@ void Viewer::check_contact(TimePoint now) {
         LogEvent{LogEvent::Level::kWarning, refusals_.get_message() + "; no other seeder answers; retrying"});
   }
   std::vector<std::string> addresses;
-  addresses.reserve(bootstrap_seeders_.size());
-  for (const Endpoint& endpoint : bootstrap_seeders_) addresses.push_back(format_endpoint(endpoint));
+  for (const Candidate& candidate : selector_.get_pool().get_candidates()) {
+    if (candidate.is_bootstrap) addresses.push_back(format_address(candidate.get_endpoint()));
+  }
   output_.emit_event(LogEvent{
       LogEvent::Level::kWarning,
       fmt::format("no seeder answers: {} {} unreachable; retrying", fmt::join(addresses, ", "),

@@ -23,6 +23,8 @@ struct ViewerConfig {
   bool has_sessions = false;
   // At the end of a stream, the viewer emits a StreamEndedEvent and waits for the next one, instead of finishing.
   bool outlives_stream = false;
+  std::vector<WebSocketUrl> websocket_urls;    // The bootstrap seeders of Transport::kWebSocket.
+  Transport transport = Transport::kDatagram;  // Until Viewer::select_transport.
 };
 
 struct SenderStatistics {
@@ -70,6 +72,17 @@ class Viewer : public Node, private FetchObserver {
   // For a driver whose clock may have stood still. The viewer plays nothing until a sender confirms the time.
   void verify_clock(TimePoint now);
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
+  void set_websocket_urls(const std::vector<WebSocketUrl>& urls) { selector_.get_pool().set_bootstrap_urls(urls); }
+  // From now on, the viewer probes and adds senders only on `transport`, and replaces its other senders one by one.
+  void select_transport(TimePoint now, Transport transport) {
+    if (!is_finished_) selector_.select_transport(now, transport);
+  }
+  // Null unless `endpoint` is a WebSocket destination of this viewer. The output may call it.
+  [[nodiscard]] const WebSocketUrl* find_websocket_url(const Endpoint& endpoint) const {
+    return selector_.get_pool().find_url(endpoint);
+  }
+  // That URL, or else as format_endpoint.
+  [[nodiscard]] std::string format_address(const Endpoint& endpoint) const;
   // For a recorder, before any other call. It plays nothing that precedes `cursor`, and reports what follows it.
   void resume_from_cursor(const PlaybackCursor& cursor) { playout_.resume_from_cursor(cursor); }
   // Includes the event that is being emitted.
@@ -111,7 +124,6 @@ class Viewer : public Node, private FetchObserver {
   EpochReporter epoch_reporter_{fetcher_};
   Commit newest_commit_;
   bool has_stream_started_ = false;
-  std::vector<Endpoint> bootstrap_seeders_;
   TimePoint warning_time_ = kNever;
 };
 

@@ -58,7 +58,7 @@ void serialize(Archive& archive, RunRecords& value) {  // NOLINT(readability-ide
 }
 
 BRAIDCAST_SERIALIZE(DataRate, bytes_per_second)
-BRAIDCAST_SERIALIZE(Endpoint, address, port)
+BRAIDCAST_SERIALIZE(Endpoint, address, port, transport)
 BRAIDCAST_SERIALIZE(Violation, time, promise, detail, impossibility)
 BRAIDCAST_SERIALIZE(ViolationLog, counts, impossible_counts, examples)
 BRAIDCAST_SERIALIZE(MediaRange, start_time, end_time, encoder, is_keyframe)

@@ -25,7 +25,7 @@ class CorruptionFlagExchangeTest : public ViewerFixture {
     PathList senders;
     for (const auto& path : fetcher.get_paths()) senders.push_back(path.get());
     MessageCounter counter;
-    exchange.report_corruption(now, *fetcher.find_path(get_seeder(index)), senders, counter);
+    exchange.report_corruption(now, *fetcher.find_path(get_seeder(index)), get_seeder(index), senders, counter);
     return counter.message_count;
   }
 
