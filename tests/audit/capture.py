@@ -42,7 +42,8 @@ def capture_datagrams(capture_socket, stop_event, connection):
         if first_byte in QUIC_SHORT_HEADERS and payload_size > MEDIA_PACKET_SIZE + 16:
             first_byte = MEDIA  # QUIC encrypts the message type, so the size identifies it.
         rows.append((seconds + nanoseconds / 1e9, buffer[14], buffer[18], ip_size, first_byte, segment, job_payload,
-                     decode_newest_segment(buffer[HEADER_SIZE:size]) if first_byte in (WELCOME, STATUS) else 0))
+                     decode_newest_segment(buffer[HEADER_SIZE:size]) if first_byte in (WELCOME, STATUS) else 0,
+                     bytes(buffer[HEADER_SIZE + 1:HEADER_SIZE + 5])))
         if first_byte == MEDIA and len(rows) % SAMPLE_INTERVAL == 0:
             media_samples.append(bytes(buffer[HEADER_SIZE:HEADER_SIZE + MEDIA_PACKET_SIZE]))
     _, drop_count = struct.unpack("II", capture_socket.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))

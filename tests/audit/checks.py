@@ -5,6 +5,7 @@ Each yields one (time, problem) pair per item that it examines. The problem is N
 
 import bisect
 import collections
+import functools
 import itertools
 import math
 
@@ -13,6 +14,7 @@ from deadline_check import check_deadline
 from media import find_media_event, list_played_segments, locate_publications
 from media_checks import MEDIA_CHECKS
 from record import EVENT_RESOLUTION_S
+from streams import check_switches, list_stream_records
 
 WINDOW_S = 30
 MIN_HOLDER_COUNT = 3
@@ -255,7 +257,12 @@ def check_load_report(record):
                     f"load skipped {count} segments; reasons in the whole run: {report['skips_by_reason']}")
 
 
-CHECKS = {function.__name__.removeprefix("check_"): function for function in [
+def check_each_stream(check, record):
+    for stream_record in list_stream_records(record, check.__name__.removeprefix("check_")):
+        yield from check(stream_record)
+
+
+CHECKS = {function.__name__.removeprefix("check_"): functools.partial(check_each_stream, function) for function in [
     *MEDIA_CHECKS, check_deadline, check_replication, check_upload_cap, check_recovery, check_corruption_response,
-    check_corruption_verdict, check_processes, check_confidentiality, check_load_report, check_holdings, check_access,
-    check_uptake]}
+    check_corruption_verdict, check_load_report, check_holdings, check_access, check_uptake]}
+CHECKS |= {"processes": check_processes, "confidentiality": check_confidentiality, "switches": check_switches}

@@ -96,6 +96,7 @@ class Deployment:
         self.is_recording = True
         self.keys = directory / "keys"
         subprocess.run([executable, "keygen", self.keys], check=True, capture_output=True)
+        self.token_path = self.keys / "viewer.token"
         self.record.secrets = [path.read_text().strip().split(".")[-1] for path in self.keys.iterdir()]
         self.monitor = threading.Thread(target=self.monitor_processes, daemon=True)
         self.monitor.start()
@@ -168,8 +169,13 @@ class Deployment:
         self.processes.append(process)
         start_thread(process.read_output)
 
-    def add_publisher(self, name, *arguments, transport, clock_offset_s=0, feed_lag_s=0.0, encoder_index=0):
+    def add_publisher(self, name, *arguments, transport, clock_offset_s=0, feed_lag_s=0.0, encoder_index=0, stream=""):
         endpoint = self.get_endpoint(name)
+        key_path = self.keys / f"{stream.replace('/', '_') or 'publisher'}.key"
+        if not key_path.exists():
+            subprocess.run([self.executable, "stream-key", "--key", self.keys / "publisher.key", "--stream", stream,
+                            "--output", key_path], check=True, capture_output=True)
+            self.record.secrets.append(key_path.read_text().strip().split(".")[-1])
         if transport == "file":
             input_argument = self.directory / "input.ts"
             input_argument.write_bytes(self.record.source)
@@ -177,24 +183,23 @@ class Deployment:
         else:
             feed = self.feeds[name] = Feed(transport, self.network.get_address(name), feed_lag_s, encoder_index)
             input_argument, feed_lag_s = feed.input_argument, feed.delay_s
-        self.add_node(name, "publish", ["--key", self.keys / "publisher.key", "--listen", endpoint, "--input",
-                                        input_argument, *arguments], clock_offset_s, cap_mbps=1000,
-                      feed_lag_s=feed_lag_s)
+        self.add_node(name, "publish", ["--key", key_path, "--listen", endpoint, "--input", input_argument, *arguments],
+                      clock_offset_s, cap_mbps=1000, feed_lag_s=feed_lag_s, stream=stream)
 
     def add_seeder(self, name, cap_mbps, *arguments):
-        publishers = ",".join(map(self.get_endpoint, self.get_names("publish")))
-        self.add_node(name, "seed", ["--key", self.keys / "seeder.key", "--publisher", publishers, "--listen",
-                                     self.get_endpoint(name), "--upload-cap-mbps", cap_mbps, *arguments],
-                      cap_mbps=cap_mbps)
+        if not self.record.stream_names:
+            arguments += ("--publisher", ",".join(map(self.get_endpoint, self.get_names("publish"))))
+        self.add_node(name, "seed", ["--key", self.keys / "seeder.key", "--listen", self.get_endpoint(name),
+                                     "--upload-cap-mbps", cap_mbps, *arguments], cap_mbps=cap_mbps)
 
-    def get_viewer_arguments(self, bootstrap_names, token_path=None):
-        return ["--token-file", token_path or self.keys / "viewer.token", "--seeders",
+    def get_viewer_arguments(self, bootstrap_names, token_path=None, stream=""):
+        return ["--token-file", token_path or self.token_path, *(["--stream", stream] if stream else []), "--seeders",
                 ",".join(map(self.get_endpoint, bootstrap_names))]
 
-    def add_viewer(self, name, bootstrap_names, *arguments, live_delay_s=4, clock_offset_s=0):
-        self.add_node(name, "watch", [*self.get_viewer_arguments(bootstrap_names), "--output", "-", "--live-delay-ms",
-                                      live_delay_s * 1000, *arguments], clock_offset_s, live_delay_s=live_delay_s,
-                      has_emulated_link="--emulate-link" in arguments)
+    def add_viewer(self, name, bootstrap_names, *arguments, live_delay_s=4, clock_offset_s=0, stream=""):
+        self.add_node(name, "watch", [*self.get_viewer_arguments(bootstrap_names, stream=stream), "--output", "-",
+                                      "--live-delay-ms", live_delay_s * 1000, *arguments], clock_offset_s,
+                      live_delay_s=live_delay_s, stream=stream, has_emulated_link="--emulate-link" in arguments)
 
     def add_browser(self, name, bootstrap_names, home_link=None, token_path=None):
         """Returns once the page has reached a seeder."""
@@ -202,7 +207,7 @@ class Deployment:
         config = subprocess.check_output([self.executable, "page-config", "--key", self.keys / "seeder.key",
                                           "--seeders", ",".join(map(self.get_endpoint, bootstrap_names))], text=True)
         self.add_node(name, "watch", [self.browser_kinds[name], "--config", config, "--token-file",
-                                      token_path or self.keys / "viewer.token", "--browser-directory",
+                                      token_path or self.token_path, "--browser-directory",
                                       self.executable.with_name(BROWSER_DIRECTORY_NAME)],
                       is_browser=True, has_emulated_link=bool(home_link))
         log_path = pathlib.Path(f"{self.get_process(name).path_prefix}.log")
@@ -211,10 +216,10 @@ class Deployment:
         # Chromium resets the nice value that it inherits, so other work on the machine would starve it.
         os.setpriority(os.PRIO_PGRP, self.get_process(name).popen.pid, os.getpriority(os.PRIO_PROCESS, 0))
 
-    def add_load(self, viewer_count, *arguments):
-        self.add_node("load", "load", [*self.get_viewer_arguments(self.get_names("seed")[1:3]), "--viewers",
-                                       viewer_count, "--duration-s", 600, "--report", self.directory / "load.json",
-                                       *arguments])
+    def add_load(self, viewer_count, *arguments, stream=""):
+        self.add_node("load", "load", [*self.get_viewer_arguments(self.get_names("seed")[1:3], stream=stream),
+                                       "--viewers", viewer_count, "--duration-s", 600, "--report",
+                                       self.directory / "load.json", *arguments], stream=stream)
 
     def issue_token(self, name, key_path, lifetime_s, *arguments):
         token_path = self.directory / f"{name}.token"

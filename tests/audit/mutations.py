@@ -356,6 +356,29 @@ def delay_restoration(record):
             event["time"] += 1
 
 
+@register_mutation("integrity", "stream_faults")
+def play_other_stream(record):
+    get_viewer(record).stream = record.stream_names[1]
+
+
+@register_mutation("replication", "stream_faults")
+def store_only_first_stream(record):
+    for run in record.get_runs("seed"):
+        run.events = [event for event in run.events if event["stream"] == record.stream_names[0]]
+
+
+@register_mutation("continuity", "stream_faults")
+def skip_during_outage_of_other_stream(record):
+    gap = record.permitted_gaps[0]
+    remove_plays(get_viewer(record), lambda event: gap.end - 2 < event["time"] < gap.end)
+
+
+@register_mutation("upload_cap", "stream_overload")
+def exempt_small_streams_from_cap(record):
+    record.datagrams = [datagram if datagram.receiver == "load" else datagram._replace(ip_size=3 * datagram.ip_size)
+                        for datagram in record.datagrams]
+
+
 def list_undetected_mutations(scenario, record, check_names):
     def collect_problems(check, checked_record):
         return {problem for _, problem in CHECKS[check](checked_record) if problem}

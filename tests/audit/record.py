@@ -21,8 +21,9 @@ EPOCH_DISTANCE = 10_000
 # `first_byte` is the message type. `segment` is that of a burst's first media packet, and otherwise 0.
 # `job_payload` is the whole datagram of a Request, and otherwise empty.
 # `newest_segment` is the one that a Welcome or a lone Status names, and otherwise 0.
-Datagram = collections.namedtuple("Datagram",
-                                  "time sender receiver ip_size first_byte segment job_payload newest_segment")
+Datagram = collections.namedtuple(
+    "Datagram", "time sender receiver ip_size first_byte segment job_payload newest_segment stream_id is_tcp",
+    defaults=[0, b"", 0, b"", False])
 
 
 def compute_media_time(offset, size=0):
@@ -71,6 +72,7 @@ class Run:
     peak_memory_mb: float = 0.0
     events: list = dataclasses.field(default_factory=list)
     log: str = ""
+    stream: str = ""  # Of a publisher, or the first of a viewer.
     cap_mbps: float = 0.0
     feed_lag_s: float = 0.0
     live_delay_s: float = 4.0
@@ -90,6 +92,8 @@ class Run:
 class Record:
     source: bytes = b""  # With two encoders, SOURCE_SIZE bytes of each.
     loop_size: int = 0  # If not 0, the source repeats after this many bytes.
+    stream_names: tuple = ()  # With named streams, the source has SOURCE_SIZE bytes of each.
+    switches: list = dataclasses.field(default_factory=list)  # (viewer name, stream name), as requested
     omitted_checks: tuple = ()
     secrets: list = dataclasses.field(default_factory=list)
     feed_times: list = dataclasses.field(default_factory=list)  # Send time of each FEED_DATAGRAM_SIZE bytes.

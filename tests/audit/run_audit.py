@@ -37,7 +37,7 @@ PRINTED_VIOLATION_COUNT = 4
 NICE_VALUE = -10
 VERDICTS = ["PASS", "FAIL", "INCONCLUSIVE"]  # By exit status.
 # A machine that withholds the CPU for longer than a viewer's play guard can fail these checks by itself.
-TIMING_CHECKS = {"deadline", "recovery", "continuity", "load_report", "stalls"}
+TIMING_CHECKS = {"deadline", "recovery", "continuity", "load_report", "stalls", "switches"}
 # These hold whatever the machine's speed and the links' random loss.
 CORE_CHECKS = ["integrity", "gap_reports", "gap_bounds", "progress", "processes", "confidentiality"]
 OVERLOAD_DELAY_S = 0.075
