@@ -48,6 +48,6 @@ def start_access_links(testbed: Testbed, links: LinkRange) -> dict[int, tuple[Na
         namespace.configure_network(f"address add 10.{index}.0.1/16 dev lo")
         command = make_tool_command("link_emulator", server_namespace=testbed.client.name, device=device, seed=index,
                                     viewer_namespace=namespace.name, link_per_address=True, **asdict(links))
-        testbed.start_process(testbed.client, command, cores=[core])
+        testbed.link_emulators.append(testbed.start_process(testbed.client, command, cores=[core]))
         networks[core] = namespace, f"10.{index}.0.1"
     return networks

@@ -66,6 +66,7 @@ class Testbed(Sandbox):
         super().__init__()
         self.arguments = arguments
         self._output_device = "vxlan0" if arguments.backend == "ring" else "veth0"
+        self.link_emulators: list[Process] = []  # They share the client cores.
         cores = sorted(os.sched_getaffinity(0), reverse=True)
         self.server_cores: list[int] = (arguments.server_cores or cores)[:server_core_count]
         other_cores = [core for core in cores if core not in self.server_cores + (arguments.client_cores or [])]
@@ -166,7 +167,8 @@ def measure_system(arguments: argparse.Namespace, start_system: StartFunction, v
         sleep_until(deployment.window_start_s)
         testbed.check_processes()
         profilers = start_profilers(testbed)
-        meters = CpuMeter(deployment.servers, testbed.server_cores), CpuMeter(deployment.clients, testbed.client_cores)
+        meters = (CpuMeter(deployment.servers, testbed.server_cores),
+                  CpuMeter(deployment.clients + testbed.link_emulators, testbed.client_cores))
         start_counters = testbed.read_link_counters()
         # The clients of some systems exit at the end of the window.
         sleep_until(deployment.window_start_s + arguments.duration_s - 0.1)
