@@ -13,7 +13,8 @@ def start_streams(deployment, cap_mbps, load_viewer_count=20):
     """Stream i has publisher i, and the viewers i and i + 3, of which the first has a lossy link."""
     deployment.select_source("keyframes_1s", "keyframes_2s", "independent_2s")
     deployment.record.stream_names = STREAM_NAMES
-    deployment.token_path = deployment.issue_token("fan", deployment.keys / "issuer.key", 3600, "--streams", "league,cup")
+    deployment.token_path = deployment.issue_token("fan", deployment.keys / "issuer.key", 3600, "--streams",
+                                                   "league,cup")
     seeders = [f"seeder{index}" for index in range(8)]
     bootstrap_list = ",".join(map(deployment.get_endpoint, seeders[:3]))
     for index, name in enumerate(seeders):
@@ -21,7 +22,8 @@ def start_streams(deployment, cap_mbps, load_viewer_count=20):
     for index, stream in enumerate(STREAM_NAMES):
         deployment.add_publisher(f"publisher{index}", "--seeders", bootstrap_list, transport="udp", stream=stream,
                                  encoder_index=index)
-        deployment.add_viewer(f"viewer{index}", seeders[3:4], "--emulate-link", "loss_percent=5,rtt_ms=150", stream=stream)
+        deployment.add_viewer(f"viewer{index}", seeders[3:4], "--emulate-link", "loss_percent=5,rtt_ms=150",
+                              stream=stream)
         deployment.add_viewer(f"viewer{index + 3}", seeders[4:5], stream=stream)
     deployment.add_publisher(STANDBY_NAME, "--seeders", bootstrap_list, "--standby", transport="udp",
                              stream=STREAM_NAMES[0])

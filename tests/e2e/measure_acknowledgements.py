@@ -64,7 +64,7 @@ def main() -> None:
               contextlib.redirect_stdout(io.StringIO()), Deployment(Path(directory)) as deployment,
               Site(deployment) as site):
             sizes = record_uplink_sizes(deployment, site, arguments, name != "load")
-        print(f"{name}: {len(sizes) / DURATION_S:.0f} packets a second, with a mean of {statistics.mean(sizes):.0f} bytes")
+        print(f"{name}: {len(sizes) / DURATION_S:.0f} packets a second, mean size {statistics.mean(sizes):.0f} bytes")
 
 
 if __name__ == "__main__":
