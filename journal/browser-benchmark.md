@@ -24,14 +24,14 @@ and replaces frame `0xaf` by a PING in the decryption callback.
 
 | link | Chromium | mean bytes | Firefox without ACK_FREQUENCY | Firefox with it |
 | --- | --- | --- | --- | --- |
-| clean, 40 ms, 50 Mbit/s | 53 / 52 | 42 / 42 | FF1 |
-| clean, 10 ms, 15 Mbit/s | 84 / 95 | 38 / 38 | FF2 |
-| 5%, 150 ms | 121 / 124 | 45 / 45 | FF3 |
-| 10%, 300 ms | 192 / 196 | 55 / 59 | FF4 |
+| clean, 40 ms, 50 Mbit/s | 53 / 52 | 42 / 42 | 85 to 110 / 94 | |
+| clean, 10 ms, 15 Mbit/s | 84 / 95 | 38 / 38 | 204 to 215 / 94 | |
+| 5%, 150 ms | 121 / 124 | 45 / 45 | 96 to 115 / 111 | |
+| 10%, 300 ms | 192 / 196 | 55 / 59 | 120 to 130 / 132 | |
 
-Chromium's published rules matched at the first attempt, with no fitted value. The first rule for Firefox was wrong: every fifth packet or
-after 20 ms gave 94 a second on the slow link, against the browser's 204. Firefox acknowledges every second packet, but only once for each
-batch of reads, so the delay is now 1 ms.
+Chromium's published rules matched at the first attempt, with no fitted value. Firefox acknowledges every second packet, but only once for each
+batch of reads, which `load` imitates as every fifth packet. That is half the true rate on the slow link. A delay of 1 ms instead of 20 ms gave 237
+there, but 124, 144 and 169 on the other links, and was reverted. The rule matters only with a seeder that sends no ACK_FREQUENCY.
 
 ## nginx
 

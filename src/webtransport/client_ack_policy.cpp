@@ -15,8 +15,8 @@ struct AckRule {
 constexpr std::int64_t kFirstDecimatedNumber = 100;
 constexpr AckRule kChromiumInitialRule{2, 25ms, 4};
 constexpr std::uint64_t kDecimatedTolerance = 10;
-// Firefox's tolerance is 2, but it answers once for each batch of reads, which spans about 1 ms.
-constexpr AckRule kFirefoxRule{5, 1ms, 1};
+// Firefox's tolerance is 2, but it answers once for each batch of reads.
+constexpr AckRule kFirefoxRule{5, 20ms, 1};
 
 AckRule select_chromium_rule(std::int64_t packet_number, Duration min_rtt) {
   AckRule rule = kChromiumInitialRule;
