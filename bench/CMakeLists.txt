@@ -2,7 +2,6 @@
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 
 find_package(OpenSSL REQUIRED)
-pkg_check_modules(BENCH_HTTPLIB REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(BENCH_SRT REQUIRED IMPORTED_TARGET srt)
 
 add_library(bench_support STATIC tools/support/command.cpp tools/support/segment_scorer.cpp tools/support/sockets.cpp
@@ -19,8 +18,8 @@ function(add_tool name)
   add_dependencies(bench_tools ${name})
 endfunction()
 
-add_tool(http_origin PkgConfig::BENCH_HTTPLIB)
-add_tool(http_receiver PkgConfig::BENCH_HTTPLIB)
+add_tool(http_origin)
+add_tool(http_receiver)
 add_tool(link_emulator)
 add_tool(seeder_pool braidcast_runtime)
 add_tool(seeder_probe braidcast_protocol)

@@ -1,7 +1,13 @@
 // The best case for HTTP: one endless response per connection, so no request costs a round trip. The stream is cut into
 // blocks, each sent when its ingest ends, and connection `stripe` of `stripe_count` gets that slice of every block.
-#include <httplib.h>
 #include <netinet/tcp.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <regex>
+#include <thread>
 
 #include "support/clock.h"
 #include "support/command.h"
@@ -11,8 +17,9 @@
 namespace braidcast::bench {
 namespace {
 
-constexpr int kThreadCount = 32;
-constexpr int kIdleTimeoutS = 3600;
+namespace http = boost::beast::http;
+using boost::asio::ip::tcp;
+
 constexpr int kUnsentLimit = 1 << 16;  // Keeps a backlog in this process, where it can still be dropped.
 
 struct Config {
@@ -24,7 +31,7 @@ struct Config {
   double live_delay_s = 4;
 };
 
-bool send_stripe(const Config& config, int stripe, std::int64_t first_chunk_index, httplib::DataSink& sink) {
+[[noreturn]] void send_stripe(const Config& config, int stripe, std::int64_t first_chunk_index, tcp::socket& socket) {
   for (std::int64_t block = first_chunk_index / config.block_chunk_count;; ++block) {
     const std::int64_t first_index = block * config.block_chunk_count;
     const std::int64_t end_index = first_index + config.block_chunk_count;
@@ -38,25 +45,36 @@ bool send_stripe(const Config& config, int stripe, std::int64_t first_chunk_inde
       const Chunk chunk = make_chunk(index);
       data.append(chunk.begin(), chunk.end());
     }
-    if (!data.empty() && !sink.write(data.data(), data.size())) return false;
+    if (!data.empty()) boost::asio::write(socket, http::make_chunk(boost::asio::buffer(data)));
   }
 }
 
-void serve_stream(const Config& config) {
-  httplib::Server server;
-  server.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  server.set_tcp_nodelay(true).set_keep_alive_timeout(kIdleTimeoutS).set_write_timeout(kIdleTimeoutS);
-  server.set_socket_options(
-      [](int descriptor) { set_socket_option(descriptor, SOL_TCP, TCP_NOTSENT_LOWAT, kUnsentLimit); });
-  server.Get("/ready", [](const httplib::Request&, httplib::Response&) {});
-  server.Get(R"(/stream/(\d+)/(\d+))", [&](const httplib::Request& request, httplib::Response& response) {
-    const int stripe = std::stoi(request.matches[1]);
-    const std::int64_t first_chunk_index = std::stoll(request.matches[2]);
-    response.set_chunked_content_provider("video/mp2t", [=](std::size_t, httplib::DataSink& sink) {
-      return send_stripe(config, stripe, first_chunk_index, sink);
-    });
-  });
-  if (!server.listen(config.host, config.port)) throw std::runtime_error("cannot listen on " + config.host);
+// Any other path than a stripe's gets an empty response, with which a client opens its connection in advance.
+void serve_connection(const Config& config, tcp::socket socket) try {
+  socket.set_option(tcp::no_delay(true));
+  set_socket_option(socket.native_handle(), SOL_TCP, TCP_NOTSENT_LOWAT, kUnsentLimit);
+  const std::regex stripe_path(R"(/stream/(\d+)/(\d+))");
+  for (boost::beast::flat_buffer buffer;;) {
+    http::request<http::empty_body> request;
+    http::read(socket, buffer, request);
+    const std::string path(request.target());
+    std::smatch match;
+    http::response<http::empty_body> response(http::status::ok, 11);
+    response.content_length(0);
+    if (std::regex_match(path, match, stripe_path)) response.chunked(true);
+    http::response_serializer<http::empty_body> serializer(response);
+    http::write_header(socket, serializer);
+    if (!match.empty()) send_stripe(config, std::stoi(match[1]), std::stoll(match[2]), socket);
+  }
+} catch (const boost::system::system_error&) {
+  return;  // The client has disconnected.
+}
+
+[[noreturn]] void serve_stream(const Config& config) {
+  boost::asio::io_context context;
+  tcp::acceptor acceptor(context,
+                         {boost::asio::ip::make_address(config.host), static_cast<std::uint16_t>(config.port)});
+  while (true) std::thread(serve_connection, config, acceptor.accept()).detach();
 }
 
 }  // namespace

@@ -5,9 +5,3 @@ add_subdirectory(${PROJECT_SOURCE_DIR}/web ${PROJECT_BINARY_DIR}/web)
 add_module(media braidcast_runtime braidcast_web absl::strings PkgConfig::MEDIA_LIBRARIES Threads::Threads
            ${CMAKE_DL_LIBS})
 target_include_directories(braidcast_media SYSTEM PRIVATE ${AVFORMAT_INCLUDE_DIRS})
-
-# The tests' HTTP client shares no code with the server.
-if(BUILD_TESTING)
-  pkg_check_modules(TEST_HTTP_CLIENT REQUIRED IMPORTED_TARGET cpp-httplib)
-  target_link_libraries(media_test PRIVATE PkgConfig::TEST_HTTP_CLIENT)
-endif()

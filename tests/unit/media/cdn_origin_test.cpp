@@ -1,9 +1,9 @@
 #include "media/cdn_origin.h"
 
 #include <gmock/gmock.h>
-#include <httplib.h>
 
 #include "common/error.h"
+#include "http_client.h"
 #include "player_segments.h"
 
 namespace braidcast {
@@ -14,10 +14,9 @@ const std::string kNewSecret = "fedcba9876543210";
 
 class CdnOriginTest : public testing::Test {
  protected:
-  [[nodiscard]] httplib::Response fetch_path(const std::string& path, const std::string& secret = kNewSecret) const {
-    const std::string url = origin.get_playlist_url();
-    return *httplib::Client(url.substr(0, url.rfind('/')))
-                .Get(path, {{"Host", "live.example.com"}, {"X-Origin-Secret", secret}});
+  [[nodiscard]] ClientResponse fetch_path(const std::string& path, const std::string& secret = kNewSecret) const {
+    return fetch_response(origin.get_playlist_url(),
+                          {path, {{"Host", "live.example.com"}, {"X-Origin-Secret", secret}}});
   }
 
   // Returns the path of a listed media segment.

@@ -1,13 +1,14 @@
 #include "media/http_output.h"
 
 #include <gmock/gmock.h>
-#include <httplib.h>
 
 #include <future>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "common/error.h"
 #include "common/file_descriptor.h"
+#include "http_client.h"
 #include "player_segments.h"
 #include "stream_builder.h"
 
@@ -22,9 +23,8 @@ class HttpOutputTest : public testing::Test {
  protected:
   [[nodiscard]] std::string get_origin() const { return output->get_url().substr(0, output->get_url().size() - 1); }
 
-  [[nodiscard]] httplib::Response fetch_path(const std::string& path, const httplib::Headers& headers = {}) const {
-    const httplib::Result result = httplib::Client(get_origin()).Get(path, headers);
-    return result ? *result : httplib::Response{};
+  [[nodiscard]] ClientResponse fetch_path(const std::string& path, const HttpHeaders& headers = {}) const {
+    return fetch_response(get_origin(), {path, headers});
   }
 
   [[nodiscard]] std::uint16_t get_port() const { return std::stoi(get_origin().substr(get_origin().rfind(':') + 1)); }
@@ -50,22 +50,17 @@ class HttpOutputTest : public testing::Test {
   std::future<Bytes> start_player(const std::string& path) {
     std::promise<void> connection;
     std::future<void> is_connected = connection.get_future();
-    auto media = std::async(std::launch::async,
-                            [this, path, origin = get_origin(), connection = std::move(connection)]() mutable {
-                              Bytes bytes;
-                              httplib::Client(origin).Get(
-                                  path, {{"Range", "bytes=0-"}},
-                                  [&](const httplib::Response& response) {
-                                    connection.set_value();
-                                    is_resumed.wait();
-                                    return response.status == 200;
-                                  },
-                                  [&](const char* data, std::size_t size) {
-                                    bytes.insert(bytes.end(), data, data + size);
-                                    return true;
-                                  });
-                              return bytes;
-                            });
+    auto media = std::async(
+        std::launch::async, [this, path, origin = get_origin(), connection = std::move(connection)]() mutable {
+          const auto wait_for_resumption = [&] {
+            connection.set_value();
+            is_resumed.wait();
+          };
+          const ClientResponse response = fetch_response(
+              origin, {.path = path, .headers = {{"Range", "bytes=0-"}}, .handle_header = wait_for_resumption});
+          EXPECT_EQ(response.status, 200);
+          return Bytes(response.body.begin(), response.body.end());
+        });
     is_connected.wait();
     return media;
   }
@@ -142,14 +137,14 @@ TEST_F(HttpOutputTest, RefusesOtherOriginsAndReboundNames) {
   for (const char* host : {"LocalHost:8080", "[::1]:8080", "192.0.2.1"}) {
     EXPECT_EQ(fetch_path("/", {{"Host", host}}).status, 200);
   }
-  const httplib::Response page = fetch_path("/", {{"Sec-Fetch-Site", "cross-site"}, {"Sec-Fetch-Dest", "document"}});
+  const ClientResponse page = fetch_path("/", {{"Sec-Fetch-Site", "cross-site"}, {"Sec-Fetch-Dest", "document"}});
   EXPECT_THAT(page.body, HasSubstr("<video"));
   EXPECT_EQ(page.get_header_value("Cross-Origin-Resource-Policy"), "same-origin");
   EXPECT_FALSE(page.has_header("Access-Control-Allow-Origin"));
 }
 
 TEST_F(HttpOutputTest, AcceptsOnlyTheConfiguredAddressOfAProxy) {
-  const httplib::Headers headers{{"Origin", "https://tv.example"}};
+  const HttpHeaders headers{{"Origin", "https://tv.example"}};
   EXPECT_THAT(fetch_path("/main.js", headers).body, HasSubstr("--http-public-url"));
   output.emplace(HttpOutputConfig{.public_urls = {"HTTPS://TV.example:443/live/"}});
   EXPECT_EQ(fetch_path("/main.js", headers).status, 200);
@@ -207,7 +202,7 @@ TEST_F(HttpOutputTest, ReportsSendersSegmentsAndTracks) {
 TEST_F(HttpOutputTest, KillsASeederOnlyInTheDemoAndFromItsOwnPage) {
   const auto post_kill = [&](int index, const std::string& origin) {
     const std::string path = fmt::format("/demo/seeders/{}/kill", index);
-    return httplib::Client(get_origin()).Post(path, {{"Origin", origin}}, "", "text/plain")->status;
+    return fetch_response(get_origin(), {path, {{"Origin", origin}}, boost::beast::http::verb::post}).status;
   };
   EXPECT_EQ(post_kill(1, get_origin()), 404);
   testing::MockFunction<void(std::size_t)> kill_seeder;
