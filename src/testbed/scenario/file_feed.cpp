@@ -31,7 +31,9 @@ void FileFeed::deliver_frame(TimePoint node_time, Publisher& publisher) {
   log_.add_input({0, offset_}, size, offset_ == segment_offset_);
   publisher.append_media(node_time, node_time, source_.generate_media({0, offset_}, size));
   offset_ += size;
-  if (size < remaining_size) return;
+  const std::int64_t segment_size = offset_ - segment_offset_;
+  const std::int64_t whole_size = segment_size + remaining_size - size;
+  if (segment_size < (std::cmp_greater(whole_size, kMaxSegmentSize) ? whole_size / 2 : whole_size)) return;
   const std::int64_t start_offset = std::exchange(segment_offset_, offset_);
   const MediaRange segment = source_.compute_range({0, start_offset}, offset_ - start_offset);
   publisher.finish_segment(node_time, {.starts_with_keyframe = segment.is_keyframe, .is_end_of_stream = has_ended()},

@@ -89,6 +89,8 @@ FeedInput PublisherFeed::read_input(Duration now, bool is_lost) {
     input.segment_end = finish_segment();
   }
   if (!is_receiving_) return input;
+  const bool is_oversized = std::cmp_greater(source_.get_segment_size(segment_index), kMaxSegmentSize);
+  if (segment_ && is_oversized && frame == kSourceFramesPerSegment / 2) input.segment_end = finish_segment();
 
   const bool starts_segment = !segment_;
   if (starts_segment) {

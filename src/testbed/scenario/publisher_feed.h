@@ -42,7 +42,7 @@ class ScenarioInput {
 };
 
 // A live feed, as the segmenter would cut it. It begins, and resumes after a loss, with a whole
-// segment of the encoder.
+// segment of the encoder. It cuts one that exceeds kMaxSegmentSize in half.
 class PublisherFeed final : public ScenarioInput {
  public:
   struct Settings {

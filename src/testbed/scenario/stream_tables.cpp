@@ -14,10 +14,11 @@ namespace {
 constexpr std::array kInputNames{"live", "file"};
 constexpr std::array kFeedNames{"same", "independent"};
 constexpr ValueLimits kTimeLimits{0, kMaxScenarioDurationSeconds};
+constexpr double kMaxPeakBitrateKbps = 40'000;
 
 void read_media_keys(TableReader& reader, StreamSettings& stream) {
   reader.read_value("size_variation", {0, 1}, stream.size_variation);
-  const double max_bitrate_kbps = std::floor((DataSize{kMaxSegmentSize} / 1s).to_kbps() / (1 + stream.size_variation));
+  const double max_bitrate_kbps = std::floor(kMaxPeakBitrateKbps / (1 + stream.size_variation));
   reader.read_value("bitrate_kbps", {1, max_bitrate_kbps}, stream.bitrate_kbps);
   if (stream.bitrate_kbps > max_bitrate_kbps)
     reader.reject_value("size_variation", fmt::format("a bitrate_kbps of at most {} beside it", max_bitrate_kbps));

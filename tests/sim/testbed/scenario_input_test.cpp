@@ -38,6 +38,25 @@ TEST(ScenarioInputTest, DelayOfOneIterationRepeatsItUnlessItIsDeclared) {
   EXPECT_TRUE(check_report(simulate_input("live", keys + ", declares_feed_delay = true", kLoop, "publisher")));
 }
 
+// Release 0.3.0 accepted up to 39,352 kbit/s.
+TEST(ScenarioInputTest, CutsASecondThatExceedsTheLargestSegment) {
+  for (const char* input : {"live", "file"}) {
+    const Report report = simulate_scenario(fmt::format(R"(
+      duration_s = 8
+      stream = {{bitrate_kbps = 38000, size_variation = 0.035, input = "{}"}}
+      publisher = {{standby = true}}
+      seeders = [{{name = "edge", count = 6, upload_cap_mbps = 300}}]
+      viewers = [{{name = "home", count = 1, rtt_ms = 30, downlink_mbps = 200}}]
+      faults = [{{action = "kill", target = "publisher", at_s = 4.7}}]
+    )",
+                                                        input))
+                              .report;
+    EXPECT_TRUE(check_report(report)) << input;
+    EXPECT_GE(report.total.viewer_segments, 8) << input;
+    EXPECT_EQ(report.total.skipped_segments, 0) << input;
+  }
+}
+
 TEST(ScenarioInputTest, StallIsAGapWithoutALoss) {
   const Report report =
       simulate_input("live", "standby = true", R"(action = "stall", at_s = 4.3, duration_s = 3)", "standby");
