@@ -11,6 +11,7 @@
 #include "runtime/loop/signal_watcher.h"
 #include "runtime/transport/browser_emulator.h"
 #include "runtime/transport/browser_tunnels.h"
+#include "runtime/transport/websocket_dialer.h"
 #include "runtime/viewer/viewer_pool.h"
 #include "testbed/check/promise_checker.h"
 #include "testbed/check/viewer_recorder.h"
@@ -180,7 +181,7 @@ int run_load_command(const LoadOptions& options) {
                     options.join_rate, options.viewer_count, options.duration_s);
   }
   ViewerConfig viewer = make_viewer_config(options.viewer);
-  viewer.has_sessions = options.host.make_tunnel || options.make_browser;
+  viewer.has_sessions |= options.host.make_tunnel || options.make_browser;
   check_output_format("--report", options.report_path, kJsonReportFormat);
   // Fails now rather than after the run.
   if (!std::ofstream(options.report_path, std::ios::app)) {
@@ -258,7 +259,12 @@ CommandRunner configure_load_command(CLI::App& parser) {
   add_link_option(parser, false, [options](LinkFactory factory) { options->make_link = std::move(factory); });
   parser.footer(
       "Exits with status 1 if a promise was violated, a viewer failed or never started, or too much was skipped.");
-  return [options] { return run_load_command(*options); };
+  parser.get_option("--websocket-urls")->excludes("--webtransport", "--browser");
+  return [options] {
+    if (!options->viewer.access.websocket_urls.empty())
+      options->host.make_reliable_transport = make_websocket_dialer_factory();
+    return run_load_command(*options);
+  };
 }
 
 }  // namespace braidcast

@@ -125,12 +125,28 @@ void add_access_options(CLI::App& parser, AccessOptions& options) {
       ->type_name("NAME");
 }
 
+std::vector<WebSocketUrl> parse_websocket_urls(const std::vector<std::string>& texts) {
+  std::vector<WebSocketUrl> urls;
+  for (const std::string& text : texts) {
+    const auto url = parse_websocket_url(std::string(absl::StripAsciiWhitespace(text)));
+    if (!url) throw UserError("--websocket-urls has \"{}\"; expected wss://NAME:PORT", text);
+    urls.push_back(*url);
+  }
+  return urls;
+}
+
 ViewerConfig read_access(const AccessOptions& options) {
   const StreamLink link = read_link(options);
   if (options.stream_name) validate_stream_name("--stream", *options.stream_name);
   if (!options.stream_name && !link.token.credential.claims.covers_stream("")) {
     throw UserError("--stream is missing; the token covers no default stream, but names such as {0} and {0}/NAME",
                     link.token.scopes.front().prefix);
+  }
+  if (!options.websocket_urls.empty()) {
+    return {.token = select_stream(link.token, options.stream_name.value_or("")),
+            .has_sessions = true,
+            .websocket_urls = parse_websocket_urls(options.websocket_urls),
+            .transport = Transport::kWebSocket};
   }
   if (options.seeders.empty() && link.seeders.empty()) {
     throw UserError("no seeder is given; expected --seeders or a braidcast:// link");
@@ -144,6 +160,9 @@ ViewerConfig read_access(const AccessOptions& options) {
 
 void add_viewer_options(CLI::App& parser, ViewerOptions& options) {
   add_access_options(parser, options.access);
+  add_address_list_option(parser, "--websocket-urls", options.access.websocket_urls,
+                          "Use WebSocket instead of UDP, with these bootstrap seeders")
+      ->type_name("wss://NAME:PORT,");
   add_number_option(parser, "--live-delay-ms", options.live_delay_ms, kMinLiveDelayMs, kMaxLiveDelayMs,
                     "Play deadline, from the ingest of a segment's first byte");
   parser.add_option("--policy", options.policy, "Fetch policy; \"tfrc\" is the literal RFC 5348 baseline")

@@ -49,10 +49,13 @@ struct AccessOptions {
   std::string token_path;
   std::vector<std::string> seeders;
   std::optional<std::string> stream_name;
+  std::vector<std::string> websocket_urls;  // Only for viewers.
 };
 void add_access_options(CLI::App& parser, AccessOptions& options);
 // Returns a configuration with the token and the resolved seeders. Throws UserError.
 ViewerConfig read_access(const AccessOptions& options);
+// For --websocket-urls. Throws UserError.
+std::vector<WebSocketUrl> parse_websocket_urls(const std::vector<std::string>& texts);
 
 struct ViewerOptions {
   AccessOptions access;

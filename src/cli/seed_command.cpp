@@ -4,6 +4,7 @@
 #include "cli/key_files.h"
 #include "cli/role_options.h"
 #include "cli/state_directory.h"
+#include "cli/websocket_options.h"
 #include "common/error.h"
 #include "runtime/loop/core_count.h"
 #include "runtime/revocation/revocation_database.h"
@@ -16,6 +17,7 @@ namespace {
 
 struct SeedOptions {
   ServerOptions server;
+  WebSocketOptions websocket;
   std::vector<std::string> publishers;
   std::vector<std::string> peers;
   std::string advertised_address;
@@ -39,6 +41,7 @@ void add_seed_options(CLI::App& parser, const std::shared_ptr<SeedOptions>& opti
       ->type_name("HOST:PORT");
   parser.add_option("--site", options->site, "Name of its data center; about three copies of a stream enter each")
       ->type_name("NAME");
+  add_websocket_options(parser, options->websocket);
   add_number_option(
       parser, "--threads", options->thread_count, 1, kMaxServingThreadCount,
       "Threads that serve clients; they share the upload cap. Default: one per 4 Gbit/s of it, up to one per core");
@@ -76,7 +79,7 @@ SeederSettings make_settings(const SeedOptions& options, const Endpoint& local_e
   }
   check_ip_versions("--publisher", config.publishers, local_endpoint);
   check_ip_versions("--peers", config.peers, local_endpoint);
-  return {config, names};
+  return {config, names, load_websocket_settings(options.websocket)};
 }
 
 SeederSettings reload_settings(const Endpoint& local_endpoint) {
@@ -89,7 +92,7 @@ SeederSettings reload_settings(const Endpoint& local_endpoint) {
 int run_seed_command(const SeedOptions& options, bool has_config_file) {
   RoleConfig role = make_server_role_config(options.server);
   const Endpoint local_endpoint = role.host.socket.local_endpoint;
-  auto [config, names] = make_settings(options, local_endpoint);
+  auto [config, names, websocket] = make_settings(options, local_endpoint);
   config.key = read_seeder_key(options.server.key_path);
   RevocationDatabase revocations(select_state_directory(options.state_directory, options.server.key_path),
                                  config.key.publisher_public_key);
@@ -105,9 +108,14 @@ int run_seed_command(const SeedOptions& options, bool has_config_file) {
   if (thread_count == 0)
     thread_count = role.host.make_decorator ? 1 : choose_serving_thread_count(config.upload_cap, count_usable_cores());
   std::function<SeederSettings()> reload;
-  if (has_config_file) reload = std::bind_front(reload_settings, local_endpoint);
-  return run_seeder(role, config, std::min(thread_count, kMaxServingThreadCount), names, reload) ? kExitSuccess
-                                                                                                 : kExitFailure;
+  if (has_config_file) {
+    reload = std::bind_front(reload_settings, local_endpoint);
+  } else if (!options.websocket.certificate_path.empty()) {
+    reload = std::bind_front(make_settings, options, local_endpoint);
+  }
+  return run_seeder(role, config, std::min(thread_count, kMaxServingThreadCount), names, reload, websocket)
+             ? kExitSuccess
+             : kExitFailure;
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "cli/key_files.h"
 #include "cli/role_options.h"
 #include "cli/watch_session.h"
+#include "runtime/transport/websocket_dialer.h"
 
 namespace braidcast {
 namespace {
@@ -24,6 +25,8 @@ HostAndPort parse_http_address(std::string_view option_name, const std::string& 
 
 int run_watch_command(const WatchOptions& options) {
   WatchConfig config{options.role, make_viewer_config(options.viewer), options.output_path};
+  if (config.viewer.transport == Transport::kWebSocket)
+    config.role.host.make_reliable_transport = make_websocket_dialer_factory();
   if (!options.http_address.empty()) {
     const HostAndPort address = parse_http_address("--http", options.http_address);
     config.http = {.host = address.host, .port = address.port, .public_urls = options.public_urls};

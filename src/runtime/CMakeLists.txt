@@ -3,7 +3,7 @@ find_library(PROMETHEUS_CORE_LIBRARY prometheus-cpp-core REQUIRED)
 find_package(Boost 1.81 REQUIRED)
 find_package(SQLite3 REQUIRED)
 find_package(tomlplusplus REQUIRED)
-add_module(runtime braidcast_publisher braidcast_seeder braidcast_viewer braidcast_webtransport absl::strings
+add_module(runtime braidcast_publisher braidcast_seeder braidcast_viewer braidcast_websocket absl::strings
            spdlog::spdlog Boost::headers ${PROMETHEUS_CORE_LIBRARY} SQLite::SQLite3 tomlplusplus::tomlplusplus
            Threads::Threads)
 

@@ -32,6 +32,10 @@ class JobList {
   void add_job(TimePoint now, const Job& job, const std::optional<RequestTiming>& timing);
   // Also prevents the job from being added later, because requests may be reordered.
   void cancel_job(JobId id);
+  // After a delay that the client's own path has caused, which earns no priority and is not the server's backlog.
+  void restart_waiting_times(TimePoint now) {
+    for (PendingJob& job : jobs_) job.due_time = std::max(job.due_time, now);
+  }
   void discard_jobs() { jobs_.clear(); }
   void set_pacing_rate(DataRate rate) { pacing_rate_ = rate; }
   // Whether jobs are ordered by the play time of their parts, and not by when they became due. Near viewers, who

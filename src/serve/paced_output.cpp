@@ -64,10 +64,15 @@ TimePoint PacedOutput::get_burst_time(int packet_count) const {
   return get_train_time() == kNever ? time : std::max(time, get_train_time());
 }
 
-DataSize PacedOutput::send_burst(TimePoint now, const Burst& burst, int packet_count) {
+DataSize compute_ip_size(const Burst& burst, int packet_count) {
   const DataSize header_size = burst.destination.get_header_size();
   DataSize size = (DataSize{kPacketSize} + header_size) * packet_count;
   if (!burst.message.empty()) size += DataSize{static_cast<std::int64_t>(burst.message.size())} + header_size;
+  return size;
+}
+
+DataSize PacedOutput::send_burst(TimePoint now, const Burst& burst, int packet_count) {
+  const DataSize size = compute_ip_size(burst, packet_count);
   bucket_.consume_tokens(now, size);
   sent_size_ += size;
   output_.send_burst(burst);

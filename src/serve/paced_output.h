@@ -19,6 +19,9 @@ ByteView encode_status_within_limit(Status& status, const MessageKey& key, Messa
 // Below this rate, the margin for the bucket's depth would take most of the cap.
 inline constexpr DataRate kMinUploadRate = DataRate::from_kbps(100);
 
+// Over UDP. `packet_count` is that of the selections.
+DataSize compute_ip_size(const Burst& burst, int packet_count);
+
 struct QueuedMessage {
   Endpoint destination;
   Bytes payload;

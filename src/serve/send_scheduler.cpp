@@ -129,9 +129,9 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   TimePoint priority = kNever;
   bool can_send_status = false;
 
-  connection.oldest_due_time = schedule.oldest_due_time;
+  connection.oldest_due_time = connection.is_blocked ? kNever : schedule.oldest_due_time;
   connection.job_priority = schedule.priority;
-  if (schedule.priority == JobPriority::kLive) {
+  if (schedule.priority == JobPriority::kLive && !connection.is_blocked) {
     const TimePoint notice_time = compute_notice_time(connection);
     connection.needs_status |= notice_time <= now && sends_backlog_notices(now);
     timer = std::min(timer, notice_time <= now ? now + kBacklogNoticeDelay : notice_time);
@@ -141,7 +141,7 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
     can_send_status = connection.needs_status && allowance >= DataSize{};
     if (allowance < kMaxIpPacketSize) {
       timer = std::min(timer, connection.sent_counter.get_slot_end());
-    } else if (schedule.due_deadline != kNever) {
+    } else if (schedule.due_deadline != kNever && !connection.is_blocked) {
       priority = compute_priority(now, connection, schedule.due_deadline, timer);
       burst_time_ = std::min(burst_time_, now);
     }
@@ -295,6 +295,12 @@ void SendScheduler::send_bursts(TimePoint now) {
     if (ready_.is_empty() || ready_.get_first_index() != index) continue;
 
     Connection& connection = connections_[index];
+    if (connection.endpoint.is_reliable() && flow_control_ != nullptr &&
+        !flow_control_->poll_writable(connection.endpoint, connection.id)) {
+      connection.is_blocked = true;
+      ready_.remove_index(index);
+      continue;
+    }
     const int max_packet_count = static_cast<int>(
         std::min<double>(output_.get_max_burst_packet_count(), get_allowance(now, connection) / kMaxIpPacketSize));
     ServedStream& stream = streams_[connection.stream_index];

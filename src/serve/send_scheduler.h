@@ -9,6 +9,7 @@
 
 #include "common/indexed_heap.h"
 #include "serve/connection.h"
+#include "serve/flow_control.h"
 #include "serve/paced_output.h"
 #include "serve/server_statistics.h"
 #include "serve/stream_table.h"
@@ -33,6 +34,7 @@ class SendScheduler {
     if (!ready_.is_empty()) burst_time_ = std::min(burst_time_, now);
   }
   [[nodiscard]] ReplicationBacklog get_replication_backlog(TimePoint now) const;
+  void set_flow_control(FlowControl* flow_control) { flow_control_ = flow_control; }
   void set_load(const ServerLoad& load) { load_ = load; }
   void set_cpu_bound(bool is_cpu_bound) { is_cpu_bound_ = is_cpu_bound; }
   // For the next send_due_messages: how long the latest request waited in the socket.
@@ -98,6 +100,7 @@ class SendScheduler {
   StreamTable& streams_;
   PacedOutput& output_;
   ServerStatistics& statistics_;
+  FlowControl* flow_control_ = nullptr;
 
   // Replaced content that keeps the parts of the latest bursts alive for the driver.
   std::vector<std::shared_ptr<const ServerContent>> sent_contents_;

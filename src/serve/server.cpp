@@ -172,6 +172,14 @@ void Server::renew_connections(TimePoint now) {
   }
 }
 
+void Server::resume_connection(TimePoint now, ConnectionId id) {
+  const auto entry = connection_indexes_.find(id);
+  if (entry == connection_indexes_.end()) return;
+  connections_[entry->second].is_blocked = false;
+  connections_[entry->second].jobs.restart_waiting_times(now);
+  scheduler_.schedule_connection(now, entry->second);
+}
+
 ServerStatistics Server::get_statistics() const {
   ServerStatistics statistics = statistics_;
   statistics.committed_rate = ledger_.get_committed_rate();
@@ -290,6 +298,7 @@ bool Server::migrate_connection(TimePoint now, const Endpoint& source, const Req
   if (request.address_token &&
       authenticator_.verify_address_token(now, source, connection.id, *request.address_token)) {
     connection.endpoint = source;
+    connection.is_blocked = false;
     connection.needs_status = true;
     return true;
   }

@@ -56,6 +56,10 @@ class Server final : public ContentSink {
   // Restarts every connection's idle timeout, and sends each client a Status. For an owner that is itself cut off.
   void renew_connections(TimePoint now);
 
+  // For a driver with a reliable transport. Null detaches it.
+  void set_flow_control(FlowControl* flow_control) { scheduler_.set_flow_control(flow_control); }
+  void resume_connection(TimePoint now, ConnectionId id);
+
   // Optional: speeds up the calls of receive_datagram for `datagrams`.
   void prefetch_connections(std::span<const Datagram> datagrams) const;
   // Handles Hello and Request.

@@ -24,8 +24,10 @@ Credential make_credential(const ViewerConfig& config) {
 
 Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
     : output_(output),
-      refusals_(config.token.credential.claims, config.bootstrap_addresses.empty() ? config.bootstrap_seeders.size()
-                                                                                   : config.bootstrap_addresses.size()),
+      refusals_(config.token.credential.claims,
+                config.bootstrap_addresses.empty()
+                    ? std::max(config.bootstrap_seeders.size(), config.websocket_urls.size())
+                    : config.bootstrap_addresses.size()),
       stream_verifier_(config.token, config.signature_cache),
       fetcher_({make_credential(config), stream_verifier_.get_verifier(), config.entropy, config.policy}, output,
                *this),

@@ -65,6 +65,10 @@ NodeOutput& NodeHost::get_node_output() {
 }
 
 void NodeHost::attach_node(Node& node) {
+  if (config_.make_reliable_transport) {
+    owned_transport_ = config_.make_reliable_transport(*this, node);
+    reliable_transport_ = owned_transport_.get();
+  }
   if (decorator_) decorator_->attach_node(node);
   node_ = decorator_ ? decorator_.get() : &node;
   if (socket_) watcher_.set_descriptor(socket_->get_descriptor());
@@ -115,6 +119,10 @@ SocketStatistics NodeHost::get_socket_statistics() const {
 }
 
 void NodeHost::send_burst(const Burst& burst) {
+  if (burst.destination.is_reliable()) {
+    if (reliable_transport_ != nullptr) reliable_transport_->send_burst(burst);
+    return;
+  }
   if (!socket_ || (tunnel_ && tunnel_->send_burst(burst))) return;
   Batches& batches = get_thread_batches();
   if (batches.sender != nullptr && (batches.sender != this || batches.send.is_full())) batches.sender->flush_bursts();

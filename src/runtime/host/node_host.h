@@ -6,6 +6,7 @@
 
 #include "protocol/receive_queue.h"
 #include "runtime/host/node_decorator.h"
+#include "runtime/host/reliable_transport.h"
 #include "runtime/host/tunnel_host.h"
 #include "runtime/loop/event_loop.h"
 #include "runtime/udp/udp_socket.h"
@@ -18,6 +19,7 @@ class NodeHost;
 using EventHandler = std::function<void(const Event&)>;
 // The host is the decorator's output.
 using DecoratorFactory = std::function<std::unique_ptr<NodeDecorator>(NodeHost&)>;
+using ReliableTransportFactory = std::function<std::unique_ptr<ReliableTransport>(NodeHost&, Node&)>;
 
 struct NodeHostConfig {
   SocketConfig socket;
@@ -25,7 +27,8 @@ struct NodeHostConfig {
   DecoratorFactory make_decorator;  // Optional.
   // Binds one socket per ReceiveQueue, for attach_steering_program. The socket must then not be closed or rebound.
   bool has_receive_queues = false;
-  TunnelFactory make_tunnel;  // Optional.
+  TunnelFactory make_tunnel;                         // Optional.
+  ReliableTransportFactory make_reliable_transport;  // Optional.
 };
 
 struct SocketStatistics {
@@ -45,6 +48,8 @@ class NodeHost : public NodeOutput {
   void attach_node(Node& node);
   // The tunnel gets the QUIC packets that arrive, and the bursts for its peers.
   void attach_tunnel(const TunnelFactory& make_tunnel);
+  // For one that the configuration does not make. Null detaches it.
+  void set_reliable_transport(ReliableTransport* transport) { reliable_transport_ = transport; }
   // `server` is that of the node. It gets to prefetch, and sets the poll interval of the loop.
   template <typename Server>
   void attach_server(const Server& server) {
@@ -54,6 +59,9 @@ class NodeHost : public NodeOutput {
 
   // Runs `call`, which gives the node an input other than a datagram, then sends its output and updates its timer.
   void call_node(const std::function<void(TimePoint now)>& call);
+  // For a transport with its own sockets. finish_input must follow, and sends the node's output and updates its timer.
+  void deliver_datagram(TimePoint now, const Datagram& datagram);
+  void finish_input();
   // Only the first call has an effect.
   void begin_shutdown();
 
@@ -93,9 +101,7 @@ class NodeHost : public NodeOutput {
 
   // Reads `queue`, or without one `socket_`.
   void receive_datagrams(const ViewerQueue* queue = nullptr, int max_count = kReceiveQueues.front().max_read_count);
-  void deliver_datagram(TimePoint now, const Datagram& datagram);
   void process_timeouts();
-  void finish_input();
   void flush_bursts();
 
   EventLoop& loop_;
@@ -105,6 +111,8 @@ class NodeHost : public NodeOutput {
   std::list<ViewerQueue> viewer_queues_;
   Timer timer_;
   std::unique_ptr<TunnelHost> tunnel_;
+  std::unique_ptr<ReliableTransport> owned_transport_;
+  ReliableTransport* reliable_transport_ = nullptr;
   std::unique_ptr<NodeDecorator> decorator_;
   Node* node_ = nullptr;  // The decorator, if there is one.
   std::optional<ServerHooks> server_;

@@ -36,6 +36,13 @@ void ReadWatcher::set_descriptor(int descriptor) {
   epoll_event event{.events = EPOLLIN, .data = {.ptr = this}};
   check_system_call(epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
   descriptor_ = descriptor;
+  is_writability_watched_ = false;
+}
+
+void ReadWatcher::watch_writability(bool is_watched) {
+  if (descriptor_ < 0 || std::exchange(is_writability_watched_, is_watched) == is_watched) return;
+  epoll_event event{.events = is_watched ? EPOLLIN | EPOLLOUT : EPOLLIN, .data = {.ptr = this}};
+  check_system_call(epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_MOD, descriptor_, &event), "epoll_ctl");
 }
 
 void ReadWatcher::clear_descriptor() {

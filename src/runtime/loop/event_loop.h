@@ -51,6 +51,8 @@ class ReadWatcher {
   // `descriptor` must stay open until it is cleared or replaced.
   void set_descriptor(int descriptor);
   void clear_descriptor();
+  // Whether `callback` is also called while the current descriptor is writable.
+  void watch_writability(bool is_watched);
 
  private:
   friend class EventLoop;
@@ -58,6 +60,7 @@ class ReadWatcher {
   EventLoop& loop_;
   Callback callback_;
   int descriptor_ = -1;
+  bool is_writability_watched_ = false;
 };
 
 class EventLoop {

@@ -1,5 +1,7 @@
 #include "runtime/seeder/seeder_process.h"
 
+#include <cmath>
+
 #include "common/error.h"
 #include "runtime/logging/log.h"
 #include "runtime/monitoring/role_metrics.h"
@@ -21,10 +23,30 @@ void check_reloaded_config(const SeederConfig& config, const SeederConfig& initi
   }
 }
 
+void add_websocket_metrics(const WebSocketStatistics& statistics, const std::optional<WebSocketSettings>& settings,
+                           MonitorSnapshot& snapshot) {
+  snapshot.add_metric("seeder_websocket_sessions", statistics.session_count,
+                      "Open TCP connections, spare ones included");
+  snapshot.add_metric("seeder_websocket_opened_sessions_total", statistics.opened_count, "Completed handshakes");
+  snapshot.add_metric("seeder_websocket_failed_handshakes_total", statistics.failed_handshake_count,
+                      "TCP connections that ended before the upgrade");
+  snapshot.add_metric("seeder_websocket_dropped_sessions_total", statistics.dropped_count,
+                      "Sessions refused or evicted for lack of a slot");
+  snapshot.add_metric("seeder_websocket_blocked_bursts_total", statistics.blocked_burst_count,
+                      "Bursts that waited for their viewer's TCP connection");
+  snapshot.add_metric("seeder_websocket_sent_bytes_total", statistics.sent_size.bytes,
+                      "IP bytes sent over TCP, retransmissions included");
+  const bool has_certificate = settings && settings->url.has_tls;
+  snapshot.add_metric(
+      "seeder_tls_certificate_remaining_seconds",
+      has_certificate ? to_seconds(settings->certificate.expiry_unix_time - read_unix_time()) : std::nan(""),
+      "Time until --tls-certificate expires");
+}
+
 }  // namespace
 
 bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count, const SeederAddressNames& names,
-                const std::function<SeederSettings()>& reload_settings) {
+                const std::function<SeederSettings()>& reload_settings, std::optional<WebSocketSettings> websocket) {
   if (role.host.make_decorator && thread_count > 1) {
     throw UserError("--threads is {}; expected 1 with an emulated link", thread_count);
   }
@@ -38,25 +60,34 @@ bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count, c
 
   config.entropy = generate_secret();
   config.unix_time_offset = read_unix_time_offset();
+  if (websocket) config.websocket_url = websocket->url;
   Seeder seeder(config, host.get_node_output());
   const int used_thread_count = limit_serving_thread_count(thread_count, config.upload_cap);
   if (used_thread_count < thread_count) {
     log_info("using {} of --threads {}, because --upload-cap-mbps {} is too small to divide further", used_thread_count,
              thread_count, config.upload_cap.to_mbps());
   }
-  ServingThreads threads(host, host_config.socket, seeder, config, used_thread_count);
+  ServingThreads threads(host, host_config.socket, seeder, config, used_thread_count, websocket);
+  if (websocket) log_info("accepting WebSocket viewers as {}", format_websocket_url(websocket->url));
   host.attach_node(threads);
   SeederAddressUpdater address_updater(host, seeder, config, names);
 
   const auto take_snapshot = [&] {
     SeederStatistics statistics = seeder.get_statistics();
     statistics.server = threads.get_server_statistics();
-    return make_seeder_snapshot(statistics, threads.get_socket_statistics());
+    MonitorSnapshot snapshot = make_seeder_snapshot(statistics, threads.get_socket_statistics());
+    add_websocket_metrics(threads.get_websocket_statistics(), websocket, snapshot);
+    return snapshot;
   };
   const auto apply_settings = [&](const SeederSettings& settings) {
     check_reloaded_config(settings.config, config, used_thread_count);
     host.call_node([&](TimePoint now) { threads.set_upload_cap(now, settings.config.upload_cap); });
     address_updater.replace_addresses(settings.config, settings.names);
+    if (websocket && settings.websocket && websocket->url.has_tls) {
+      websocket->certificate = settings.websocket->certificate;
+      threads.set_tls_credentials(websocket->certificate.credentials);
+      log_info("reloaded --tls-certificate and --tls-key");
+    }
     log_info("reloaded --upload-cap-mbps {}, {} publishers and {} peers", settings.config.upload_cap.to_mbps(),
              settings.config.publishers.size(), settings.config.peers.size());
   };

@@ -11,6 +11,9 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kBudgetInterval = 100ms;
+constexpr std::size_t kMinDescriptorsPerThread = 16;  // Without WebSocket sessions.
+// More than the WebSocket sessions of the browsers that one thread can serve.
+constexpr std::size_t kMaxSessionsPerThread = 65'536;
 
 // Runs a call of the seeder on the main thread.
 using SeederCall = std::function<void(TimePoint now, Seeder& seeder)>;
@@ -60,13 +63,25 @@ class ServerNode : public Node {
   TimePoint epoch_report_time_ = kDistantPast;
 };
 
+std::unique_ptr<WebSocketListener> make_listener(NodeHost& host, Server& server,
+                                                 const std::optional<WebSocketListenerConfig>& config) {
+  return config ? std::make_unique<WebSocketListener>(host, server, *config) : nullptr;
+}
+
+WebSocketListenerConfig make_listener_config(const WebSocketSettings& settings, int thread_count) {
+  const std::size_t socket_count = raise_descriptor_limit(kMinDescriptorsPerThread * 2 * thread_count) / thread_count;
+  return {.local_endpoint = settings.local_endpoint,
+          .credentials = settings.certificate.credentials,
+          .max_session_count = std::min(kMaxSessionsPerThread, socket_count - kMinDescriptorsPerThread)};
+}
+
 }  // namespace
 
 // Periodically renews a server's budget, and tells it how busy its thread is.
 class ServingThreads::BudgetTimer {
  public:
-  BudgetTimer(NodeHost& host, Server& server, BudgetPool& pool, int index)
-      : host_(host), pool_(pool), index_(index), server_(server), timer_(host.get_loop(), [this] {
+  BudgetTimer(NodeHost& host, Server& server, BudgetPool& pool, int index, const WebSocketListener* listener)
+      : host_(host), pool_(pool), index_(index), server_(server), listener_(listener), timer_(host.get_loop(), [this] {
           host_.call_node([this](TimePoint now) {
             server_.record_thread_times(now, {read_thread_cpu_time(), host_.get_loop().get_idle_time(),
                                               core_monitor_.read_busy_time(now), read_run_queue_delay()});
@@ -95,6 +110,10 @@ class ServingThreads::BudgetTimer {
     const std::lock_guard lock(mutex_);
     return socket_statistics_;
   }
+  [[nodiscard]] WebSocketStatistics get_websocket_statistics() const {
+    const std::lock_guard lock(mutex_);
+    return websocket_statistics_;
+  }
 
  private:
   void update_budget(TimePoint now) {
@@ -102,24 +121,28 @@ class ServingThreads::BudgetTimer {
     timer_.set_deadline(now + kBudgetInterval);
     const std::lock_guard lock(mutex_);
     socket_statistics_ = host_.get_socket_statistics();
+    if (listener_ != nullptr) websocket_statistics_ = listener_->get_statistics();
   }
 
   NodeHost& host_;
   BudgetPool& pool_;
   int index_;
   Server& server_;
+  const WebSocketListener* listener_;
   CoreMonitor core_monitor_;
   Timer timer_;
   mutable std::mutex mutex_;
   SocketStatistics socket_statistics_;
+  WebSocketStatistics websocket_statistics_;
 };
 
 class ServingThreads::Worker : public ContentSink {
  public:
   Worker(const SocketConfig& socket, const ServerNodeConfig& config, BudgetPool& pool, int index,
-         const Endpoint& advertised_endpoint)
+         const Endpoint& advertised_endpoint, const std::optional<WebSocketListenerConfig>& listener_config)
       : host_(loop_, {.socket = socket, .has_receive_queues = true}, config),
-        budget_timer_(host_, host_.get_node().server, pool, index) {
+        listener_(make_listener(host_, host_.get_node().server, listener_config)),
+        budget_timer_(host_, host_.get_node().server, pool, index, listener_.get()) {
     host_.attach_server(host_.get_node().server);
     accept_browsers(host_, host_.get_node().server, config.server.key, advertised_endpoint);
     thread_ = std::thread([this] { loop_.run_until_stopped(); });
@@ -137,6 +160,9 @@ class ServingThreads::Worker : public ContentSink {
   }
   void remove_stream(TimePoint /*now*/, StreamNumber stream) override { post_call(&Server::remove_stream, stream); }
   void set_upload_cap(DataRate upload_cap) { post_call(&Server::set_upload_cap, upload_cap); }
+  void set_tls_credentials(const TlsCredentials& credentials) {
+    loop_.post_task([this, credentials] { listener_->set_credentials(credentials); });
+  }
 
   BudgetTimer& get_budget_timer() { return budget_timer_; }
 
@@ -149,6 +175,7 @@ class ServingThreads::Worker : public ContentSink {
 
   EventLoop loop_{kBusyPollInterval};
   HostedNode<ServerNode> host_;
+  std::unique_ptr<WebSocketListener> listener_;
   BudgetTimer budget_timer_;
   std::thread thread_;
 };
@@ -161,15 +188,19 @@ int limit_serving_thread_count(int thread_count, DataRate upload_cap) {
 }
 
 ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seeder, const SeederConfig& config,
-                               int thread_count)
+                               int thread_count, const std::optional<WebSocketSettings>& websocket)
     : NodeDecorator(host), seeder_(seeder), pool_(config.upload_cap, thread_count) {
   NodeDecorator::attach_node(seeder);
   host.attach_server(seeder.get_server());
   accept_browsers(host, seeder.get_server(), config.key, config.advertised_endpoint);
-  budget_timer_ = std::make_unique<BudgetTimer>(host, seeder.get_server(), pool_, 0);
+  std::optional<WebSocketListenerConfig> listener_config;
+  if (websocket) listener_config = make_listener_config(*websocket, thread_count);
+  listener_ = make_listener(host, seeder.get_server(), listener_config);
+  budget_timer_ = std::make_unique<BudgetTimer>(host, seeder.get_server(), pool_, 0, listener_.get());
 
   socket.local_endpoint = host.get_socket()->get_local_endpoint();
   socket.reuses_port = true;
+  if (listener_config) listener_config->shares_port = true;
   const auto post_call = [&host, &seeder](SeederCall call) {
     host.get_loop().post_task(
         [&host, &seeder, call = std::move(call)] { host.call_node([&](TimePoint now) { call(now, seeder); }); });
@@ -181,7 +212,7 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
                               .unix_time_offset = config.unix_time_offset,
                               .process_id = seeder.get_server().get_process_id()};
     workers_.push_back(std::make_unique<Worker>(socket, ServerNodeConfig{server, post_call}, pool_, index,
-                                                config.advertised_endpoint));
+                                                config.advertised_endpoint, listener_config));
     seeder.add_content_sink(*workers_.back());
   }
   attach_steering_program(*host.get_socket(), thread_count);
@@ -208,6 +239,17 @@ void ServingThreads::set_upload_cap(TimePoint now, DataRate upload_cap) {
     worker->set_upload_cap(upload_cap);
     worker->get_budget_timer().post_renewal();
   }
+}
+
+void ServingThreads::set_tls_credentials(const TlsCredentials& credentials) {
+  listener_->set_credentials(credentials);
+  for (const auto& worker : workers_) worker->set_tls_credentials(credentials);
+}
+
+WebSocketStatistics ServingThreads::get_websocket_statistics() const {
+  WebSocketStatistics total = budget_timer_->get_websocket_statistics();
+  for (const auto& worker : workers_) total.add_statistics(worker->get_budget_timer().get_websocket_statistics());
+  return total;
 }
 
 SocketStatistics ServingThreads::get_socket_statistics() const {

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "runtime/host/node_host.h"
+#include "runtime/seeder/websocket_settings.h"
+#include "runtime/transport/websocket_listener.h"
 #include "seeder/seeder.h"
 #include "serve/budget_pool.h"
 
@@ -24,7 +26,8 @@ class ServingThreads : public NodeDecorator {
   // Starts `thread_count` - 1 threads. `socket` is the configuration of `host`, without UDP_GRO: the kernel selects
   // one socket for a whole coalesced message. `thread_count` is a result of limit_serving_thread_count. The
   // loop of `host` must not run after the destructor.
-  ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seeder, const SeederConfig& config, int thread_count);
+  ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seeder, const SeederConfig& config, int thread_count,
+                 const std::optional<WebSocketSettings>& websocket = {});
   ~ServingThreads() override;
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
@@ -34,9 +37,13 @@ class ServingThreads : public NodeDecorator {
   // Requires that limit_serving_thread_count allows the same threads for it.
   void set_upload_cap(TimePoint now, DataRate upload_cap);
 
-  // Both are sums over all threads.
+  // Requires `websocket` settings.
+  void set_tls_credentials(const TlsCredentials& credentials);
+
+  // These are sums over all threads.
   [[nodiscard]] ServerStatistics get_server_statistics() const { return pool_.sum_statistics(); }
   [[nodiscard]] SocketStatistics get_socket_statistics() const;
+  [[nodiscard]] WebSocketStatistics get_websocket_statistics() const;
 
  private:
   class BudgetTimer;
@@ -46,6 +53,7 @@ class ServingThreads : public NodeDecorator {
 
   Seeder& seeder_;
   BudgetPool pool_;
+  std::unique_ptr<WebSocketListener> listener_;  // Optional.
   std::unique_ptr<BudgetTimer> budget_timer_;
   std::vector<std::unique_ptr<Worker>> workers_;
 };

@@ -101,7 +101,7 @@ std::uint64_t UdpSocket::read_receive_drop_count() const {
   return read_option<std::array<std::uint32_t, SK_MEMINFO_VARS>>(get_descriptor(), SO_MEMINFO)[SK_MEMINFO_DROPS];
 }
 
-void raise_descriptor_limit(std::size_t socket_count) {
+std::size_t raise_descriptor_limit(std::size_t socket_count) {
   rlimit limit{};
   check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
   if (limit.rlim_max < socket_count + kReservedDescriptorCount) {
@@ -110,6 +110,7 @@ void raise_descriptor_limit(std::size_t socket_count) {
   }
   limit.rlim_cur = limit.rlim_max;
   check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+  return limit.rlim_cur - kReservedDescriptorCount;
 }
 
 }  // namespace braidcast

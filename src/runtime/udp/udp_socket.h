@@ -66,6 +66,7 @@ class UdpSocket {
 };
 
 // Raises the soft limit on open files to the hard limit. Throws UserError if that is too low for `socket_count`.
-void raise_descriptor_limit(std::size_t socket_count);
+// Returns how many sockets the process can then open.
+std::size_t raise_descriptor_limit(std::size_t socket_count);
 
 }  // namespace braidcast

@@ -1,0 +1,102 @@
+#include "runtime/transport/tcp_socket.h"
+
+#include <linux/tcp.h>
+#include <sys/socket.h>
+
+#include "common/error.h"
+#include "runtime/address/socket_address.h"
+#include "runtime/logging/log.h"
+
+namespace braidcast {
+namespace {
+
+// The kernel doubles it. That bounds a connection's unacknowledged bytes, and allows 10 Mbit/s at 300 ms.
+constexpr int kSendBufferSize = 212'992;
+// The retransmission timer doubles during an outage, so a client then resumes sooner with a new connection.
+constexpr int kAcknowledgementTimeoutMs = 8000;
+
+void set_option(int descriptor, int level, int name, int value) {
+  setsockopt(descriptor, level, name, &value, sizeof value);
+}
+
+FileDescriptor open_tcp_socket(int family) {
+  FileDescriptor descriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.is_open()) return descriptor;
+  set_option(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(descriptor.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kAcknowledgementTimeoutMs);
+  set_option(descriptor.get(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  return descriptor;
+}
+
+int get_family(const Endpoint& endpoint) { return endpoint.is_ipv4() ? AF_INET : AF_INET6; }
+
+int bind_socket(int descriptor, const Endpoint& endpoint) {
+  const SocketAddress address = to_socket_address(endpoint, get_family(endpoint));
+  return bind(descriptor, &address.generic, sizeof address);
+}
+
+}  // namespace
+
+// Accepted sockets inherit the options.
+FileDescriptor open_tcp_listener(const Endpoint& local_endpoint, bool shares_port) {
+  FileDescriptor listener = open_tcp_socket(get_family(local_endpoint));
+  if (!listener.is_open() && errno == EAFNOSUPPORT && local_endpoint.address == Endpoint{}.address)
+    return open_tcp_listener(Endpoint::from_ipv4(0, local_endpoint.port), shares_port);
+  const int descriptor = check_system_call(listener.get(), "socket");
+  if (!local_endpoint.is_ipv4()) set_option(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, shares_port ? 1 : 0);
+  set_option(descriptor, SOL_SOCKET, SO_TIMESTAMP, 1);
+  set_option(descriptor, SOL_SOCKET, SO_SNDBUF, kSendBufferSize);
+  constexpr std::string_view kAlgorithm = "bbr";
+  if (setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size()) != 0 && !shares_port) {
+    log_warning(
+        "cannot use BBR ({}), so WebSocket viewers with 2% loss will skip; load the module tcp_bbr, and add bbr to "
+        "net.ipv4.tcp_allowed_congestion_control",
+        format_errno());
+  }
+  const bool is_bound = bind_socket(descriptor, local_endpoint) == 0;
+  if (is_bound) set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
+  if (!is_bound || listen(descriptor, SOMAXCONN) != 0) {
+    const std::string reason = format_errno();
+    throw UserError("cannot listen on TCP address {}: {}", format_endpoint(local_endpoint), reason);
+  }
+  return listener;
+}
+
+FileDescriptor connect_tcp_socket(Endpoint local_endpoint, const Endpoint& remote_endpoint) {
+  FileDescriptor connection = open_tcp_socket(get_family(remote_endpoint));
+  const int descriptor = check_system_call(connection.get(), "socket");
+  if (!is_wildcard_address(local_endpoint)) {
+    local_endpoint.port = 0;
+    set_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    check_system_call(bind_socket(descriptor, local_endpoint), "bind");
+  }
+  const SocketAddress address = to_socket_address(remote_endpoint, get_family(remote_endpoint));
+  const int result = connect(descriptor, &address.generic, sizeof address);
+  if (errno != EINPROGRESS) check_system_call(result, "connect");
+  return connection;
+}
+
+TcpSendState read_tcp_send_state(int descriptor, bool is_ipv4) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const std::int64_t header_size = (is_ipv4 ? 40 : 60) + ((info.tcpi_options & TCPI_OPT_TIMESTAMPS) != 0 ? 12 : 0);
+  const double ratio = 1 + static_cast<double>(header_size) / std::max(info.tcpi_snd_mss, 1U);
+  return {.unsent_size = info.tcpi_notsent_bytes,
+          .ip_size = {static_cast<std::int64_t>(info.tcpi_bytes_sent) + header_size * info.tcpi_segs_out +
+                      static_cast<std::int64_t>(info.tcpi_notsent_bytes * ratio)},
+          .ip_size_ratio = ratio};
+}
+
+void set_unsent_limit(int descriptor, int unsent_size) {
+  set_option(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, unsent_size);
+}
+
+void discard_unsent_bytes_at_close(int descriptor) {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
+}  // namespace braidcast

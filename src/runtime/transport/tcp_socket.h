@@ -1,0 +1,26 @@
+// Non-blocking TCP sockets for WebSocket connections.
+#pragma once
+
+#include "common/endpoint.h"
+#include "common/file_descriptor.h"
+
+namespace braidcast {
+
+// Only the first listener of a process claims its port, and the others have `shares_port`. Throws UserError.
+FileDescriptor open_tcp_listener(const Endpoint& local_endpoint, bool shares_port);
+// Starts to connect from the address of `local_endpoint`. Throws std::system_error.
+FileDescriptor connect_tcp_socket(Endpoint local_endpoint, const Endpoint& remote_endpoint);
+
+struct TcpSendState {
+  std::size_t unsent_size = 0;  // Bytes that the kernel has accepted, but has never transmitted.
+  DataSize ip_size;  // Of all packets so far, with retransmissions and acknowledgements, and of those for unsent bytes.
+  double ip_size_ratio = 1;  // Of a full packet to its payload.
+};
+TcpSendState read_tcp_send_state(int descriptor, bool is_ipv4);
+
+// The socket is writable only below half of `unsent_size`. 0 removes that limit.
+void set_unsent_limit(int descriptor, int unsent_size);
+// Closing the socket then frees the kernel's buffers at once.
+void discard_unsent_bytes_at_close(int descriptor);
+
+}  // namespace braidcast

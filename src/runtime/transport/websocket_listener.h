@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "runtime/host/node_host.h"
+#include "serve/flow_control.h"
+#include "websocket/tls_credentials.h"
+#include "webtransport/eviction_order.h"
+
+namespace braidcast {
+
+class Server;
+
+struct WebSocketListenerConfig {
+  Endpoint local_endpoint;
+  bool shares_port = false;    // See open_tcp_listener.
+  TlsCredentials credentials;  // Null for no TLS.
+  std::size_t max_session_count = 1024;
+};
+
+struct WebSocketStatistics {
+  std::uint64_t session_count = 0;
+  std::uint64_t opened_count = 0;
+  std::uint64_t failed_handshake_count = 0;
+  std::uint64_t dropped_count = 0;  // For lack of a session slot.
+  std::uint64_t blocked_burst_count = 0;
+  DataSize sent_size;
+
+  void add_statistics(const WebSocketStatistics& other);
+};
+
+// Accepts the WebSocket viewers of one serving thread. To the server, a session is a viewer at its TCP address.
+class WebSocketListener final : public ReliableTransport, private FlowControl {
+ public:
+  // `server` is that of the node of `host`. Throws UserError.
+  WebSocketListener(NodeHost& host, Server& server, const WebSocketListenerConfig& config);
+  ~WebSocketListener() override;
+
+  // Applies to later handshakes.
+  void set_credentials(TlsCredentials credentials) { config_.credentials = std::move(credentials); }
+  [[nodiscard]] WebSocketStatistics get_statistics() const;
+
+  void send_burst(const Burst& burst) override;
+
+ private:
+  class Session;
+
+  bool poll_writable(const Endpoint& destination, ConnectionId id) override;
+  void accept_connections();
+  // Returns whether a session from `peer` fits, which may take the slot of another.
+  bool reserve_slot(TimePoint now, const Endpoint& peer);
+  void advance_handshakes();
+  void process_timeouts();
+  void update_timer() { timer_.set_deadline(timeouts_.get_first_time()); }
+
+  NodeHost& host_;
+  Server& server_;
+  WebSocketListenerConfig config_;
+  FileDescriptor socket_;
+  ReadWatcher watcher_;
+  Timer accept_timer_;
+  Timer handshake_timer_;
+  Timer timer_;
+  IndexedHeap timeouts_;
+  IndexedHeap handshakes_;  // The sessions whose handshake has unread input, oldest first.
+  EvictionOrder eviction_order_;
+  EvictionOrder handshake_eviction_order_;
+  int handshake_count_ = 0;
+  WebSocketStatistics statistics_;
+  absl::flat_hash_map<Endpoint, Session*> sessions_by_peer_;  // Those that are not closed.
+  std::vector<std::uint32_t> free_indexes_;
+  std::vector<std::unique_ptr<Session>> sessions_;
+};
+
+}  // namespace braidcast
