@@ -13,12 +13,14 @@ from fanout.nginx import start_nginx
 from fanout.roofline import start_roofline
 from fanout.srt import start_srt
 from fanout.testbed import Measurement, StartFunction, add_testbed_arguments, measure_system
+from fanout.websocket import start_websocket
 from harness.environment import Row, create_parser, print_progress, run_benchmark, write_results
 
 # Viewers per thread in a first run, well below each system's capacity.
 CALIBRATION_VIEWER_COUNTS = {"braidcast": 600, "braidcast-match": 400, "roofline": 600, "nginx-https": 600,
                              "nginx-http": 1500, "srt": 80, "chromium-clean": 300, "chromium-match": 300,
-                             "firefox-clean": 300, "firefox-match": 300, "nginx-clean": 300, "nginx-match": 300}
+                             "firefox-clean": 300, "firefox-match": 300, "nginx-clean": 300, "nginx-match": 300,
+                             "websocket-clean": 300, "websocket-match": 300}
 CALIBRATION_RUN_COUNT = 2
 # Of the busier side. Wakeups inflate the cost per viewer on a mostly idle core, and joining viewers need headroom.
 TARGET_LOAD = 0.78
@@ -44,6 +46,8 @@ class Case:
             "nginx-http": partial(start_nginx, uses_tls=False),
             "nginx-clean": partial(start_nginx, uses_tls=True, links=CLEAN_LINKS),
             "nginx-match": partial(start_nginx, uses_tls=True, links=MATCH_LINKS),
+            "websocket-clean": partial(start_websocket, links=CLEAN_LINKS),
+            "websocket-match": partial(start_websocket, links=MATCH_LINKS),
             "srt": start_srt,
             **{f"{browser}-{name}": partial(start_braidcast, load_arguments=["--browser", browser, *link_arguments])
                for browser in ("chromium", "firefox")

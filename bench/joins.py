@@ -17,7 +17,7 @@ from harness.sandbox import BenchmarkError, format_options, sleep_for
 from harness.usage import get_memory_size, get_run_time_s
 
 LOAD_ARGUMENTS = {"native": [], "webtransport": ["--webtransport"], "chromium": ["--browser", "chromium"],
-                  "firefox": ["--browser", "firefox"]}
+                  "firefox": ["--browser", "firefox"], "websocket": []}
 COMPLETION_TIME_S = 0.3  # For the last viewer's join.
 STREAM_DELAY_S = 3600  # No media is sent during the run.
 
@@ -34,7 +34,7 @@ def measure_join_cost(arguments: argparse.Namespace, transport: str) -> JoinCost
     with Testbed(arguments, 1) as testbed:
         testbed.create_network()
         pool = Pool(testbed, testbed.server, get_braidcast_path(arguments), SERVER_HOST,
-                    time.monotonic() + STREAM_DELAY_S, testbed.client_cores)
+                    time.monotonic() + STREAM_DELAY_S, testbed.client_cores, uses_websocket=transport == "websocket")
         seeder = pool.start_seeder(SERVER_HOST, UNLIMITED_CAP_MBPS, 1, testbed.server_cores,
                                    ["--metrics", f"127.0.0.1:{FIRST_METRICS_PORT}", *arguments.seed_arguments])
         sleep_for(STARTUP_TIME_S)

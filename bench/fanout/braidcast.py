@@ -2,12 +2,12 @@
 
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from fanout.testbed import BACKEND_ARGUMENTS, SERVER_HOST, Deployment, Testbed, create_deployment, split_viewers
 from harness.environment import get_braidcast_path
 from harness.pool import STARTUP_TIME_S, Pool
-from harness.sandbox import format_options, sleep_for
+from harness.sandbox import Namespace, format_options, sleep_for
 
 UNLIMITED_CAP_MBPS = 100_000
 FIRST_METRICS_PORT = 9710
@@ -18,12 +18,13 @@ MATCH_ARGUMENTS = ["--emulate-link", "downlink_mbps=[12,100],loss_percent=[0,10]
 CLEAN_ARGUMENTS = ["--emulate-link", "downlink_mbps=50,rtt_ms=40"]
 
 
-def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_mbps: float) -> Pool:
+def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_mbps: float,
+               uses_websocket: bool = False) -> Pool:
     """Starts one seeder on each of `core_sets`, and waits until the stream is being published."""
     arguments = testbed.arguments
     executable = get_braidcast_path(arguments)
     pool = Pool(testbed, testbed.server, executable, SERVER_HOST, time.monotonic() + STARTUP_TIME_S,
-                testbed.client_cores)
+                testbed.client_cores, uses_websocket)
     seed_arguments = BACKEND_ARGUMENTS[arguments.backend] + arguments.seed_arguments
     for port, cores in enumerate(core_sets, FIRST_METRICS_PORT):
         pool.start_seeder(SERVER_HOST, upload_cap_mbps, len(cores), cores,
@@ -45,25 +46,31 @@ def read_packet_counts(testbed: Testbed) -> list[float]:
     return [values[f"braidcast_{name}_total"] for name in names]
 
 
-def start_load(testbed: Testbed, pool: Pool, viewer_count: int, load_arguments: Sequence[str] = ()) -> Deployment:
+def start_load(testbed: Testbed, pool: Pool, viewer_count: int, load_arguments: Sequence[str] = (),
+               networks: Mapping[int, tuple[Namespace, str]] | None = None) -> Deployment:
+    """`networks` is the result of start_access_links."""
     deployment = create_deployment(testbed.arguments.join_s + testbed.arguments.settling_s)
     deployment.servers = pool.seeders
     duration_s = math.ceil(deployment.window_start_s + testbed.arguments.duration_s - time.monotonic()) + 1
     for core, viewers in split_viewers(viewer_count, testbed.client_cores):
         deployment.report_paths.append(testbed.directory / f"report-{core}.json")
-        options = format_options(viewers=len(viewers), threads=1, duration_s=duration_s,
+        namespace, first_host = networks[core] if networks else (testbed.client, None)
+        options = format_options(viewers=len(viewers), threads=1, duration_s=duration_s, first_address=first_host,
                                  join_rate=len(viewers) / testbed.arguments.join_s, report=deployment.report_paths[-1])
         deployment.clients.append(pool.start_viewer(
-            testbed.client, "load", [*options, *load_arguments, *testbed.arguments.load_arguments], [core],
+            namespace, "load", [*options, *load_arguments, *testbed.arguments.load_arguments], [core],
             prefix=HUGE_PAGE_PREFIX))
         deployment.clients[-1].max_exit_status = 1  # A violated promise, which the report counts.
     return deployment
 
 
-def start_braidcast(testbed: Testbed, viewer_count: int, load_arguments: Sequence[str] = ()) -> Deployment:
+def list_core_sets(testbed: Testbed) -> list[list[int]]:
     """A viewer needs several seeders, so by default all of them share the server cores."""
-    core_sets = [testbed.server_cores] * testbed.arguments.seeders
     if testbed.arguments.seeder_per_core:
-        core_sets = [[core] for core in testbed.server_cores]
-    pool = start_pool(testbed, core_sets, UNLIMITED_CAP_MBPS)
+        return [[core] for core in testbed.server_cores]
+    return [testbed.server_cores for _ in range(testbed.arguments.seeders)]
+
+
+def start_braidcast(testbed: Testbed, viewer_count: int, load_arguments: Sequence[str] = ()) -> Deployment:
+    pool = start_pool(testbed, list_core_sets(testbed), UNLIMITED_CAP_MBPS)
     return start_load(testbed, pool, viewer_count, load_arguments)

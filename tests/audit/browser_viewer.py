@@ -1,10 +1,12 @@
 """Runs the browser viewer with the interface of `braidcast watch --output -`. It needs a private network namespace.
 
 Standard output gets what the page gives to its decoder. The exit status is 0 at the stream's end, and 1 on an error.
+Each line of standard input names a stream to switch to. The browser accepts the certificate in $SSL_CERT_FILE.
 """
 
 import argparse
 import functools
+import hashlib
 import http.server
 import json
 import os
@@ -12,6 +14,7 @@ import pathlib
 import queue
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import threading
@@ -27,6 +30,13 @@ class RecordingHandler(http.server.SimpleHTTPRequestHandler):
         self.send_response(204)
         self.end_headers()
 
+    def do_PUT(self):
+        """The page waits for its next switch with this request."""
+        name = sys.stdin.buffer.readline()
+        self.send_response(200 if name else 404)
+        self.end_headers()
+        self.wfile.write(name.strip())
+
     def do_HEAD(self):
         """The page checks its link with this request, so the reply needs a round trip through the router."""
         try:
@@ -40,12 +50,23 @@ class RecordingHandler(http.server.SimpleHTTPRequestHandler):
         pass
 
 
-def start_browser(kind, profile_directory, url):
+def write_certificate_overrides(profile_directory):
+    """Firefox's exceptions for a self-signed certificate, at the address of every node."""
+    certificate = ssl.PEM_cert_to_DER_cert(pathlib.Path(os.environ["SSL_CERT_FILE"]).read_text())
+    fingerprint = hashlib.sha256(certificate).digest().hex(":").upper()
+    (profile_directory / "cert_override.txt").write_text("".join(
+        f"172.28.{index}.2:443:\tOID.2.16.840.1.101.3.4.2.1\t{fingerprint}\t\n" for index in range(256)))
+
+
+def start_browser(kind, profile_directory, url, has_websocket):
     profile_directory.mkdir()
+    if has_websocket:
+        write_certificate_overrides(profile_directory)
     (profile_directory / "user.js").write_text("".join(
         f"user_pref({json.dumps(preference)[1:-1]});\n" for preference in FIREFOX_PREFERENCES.items()))
     command = {"firefox": ["firefox-esr", "--no-remote", "--profile", profile_directory],
                "chromium": ["chromium", "--no-sandbox", "--disable-gpu", f"--user-data-dir={profile_directory}",
+                            *["--ignore-certificate-errors"] * has_websocket,
                             "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE 172.28.*"]}[kind]
     return subprocess.Popen([*command, "--headless", url], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL,
                             env={"PATH": os.environ["PATH"], "HOME": profile_directory})
@@ -56,7 +77,7 @@ def write_messages(events_file):
     while message := messages.get():
         line, media = message.split(b"\n", 1)
         event = json.loads(line)
-        if event["event"] in ("played", "skipped", "gap"):
+        if event["event"] in ("played", "skipped", "gap", "switched"):
             sys.stdout.buffer.write(media)
             sys.stdout.flush()
             print(json.dumps(event | {"decoder_input_size": len(media)}), file=events_file, flush=True)
@@ -74,14 +95,14 @@ def run_viewer(arguments):
         (site_directory / path.name).symlink_to(path.resolve())
     config = json.loads(arguments.config)
     (site_directory / "options.json").write_text(json.dumps(
-        {"token": arguments.token_file.read_text().strip(), "config": config}))
+        {"token": arguments.token_file.read_text().strip(), "config": config, "stream": arguments.stream}))
     server = http.server.ThreadingHTTPServer(("127.0.0.1", 0),
                                              functools.partial(RecordingHandler, directory=site_directory))
     server.seeder_address = tuple(config["seeders"][0].split(":"))
     threading.Thread(target=server.serve_forever, daemon=True).start()
     signal.signal(signal.SIGTERM, lambda *_: messages.put(None))
     browser = start_browser(arguments.kind, arguments.events.with_suffix(".profile"),
-                            f"http://127.0.0.1:{server.server_port}/{PAGE_PATH.name}")
+                            f"http://127.0.0.1:{server.server_port}/{PAGE_PATH.name}", "websocket_urls" in config)
     with arguments.events.open("w") as events_file:
         exit_status = write_messages(events_file)
     browser.terminate()
@@ -92,6 +113,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=["chromium", "firefox"])
     parser.add_argument("--config", required=True, help="the output of `braidcast page-config`")
+    parser.add_argument("--stream", default="")
     for option in ("--browser-directory", "--token-file", "--events"):
         parser.add_argument(option, type=pathlib.Path, required=True)
     sys.exit(run_viewer(parser.parse_args()))

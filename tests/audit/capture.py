@@ -1,4 +1,4 @@
-"""Captures every datagram that enters the router, with the kernel's timestamp, in a process of its own."""
+"""Captures every datagram and TCP segment that enters the router, with the kernel's timestamp, in a process of its own."""
 
 import math
 import multiprocessing
@@ -13,12 +13,22 @@ PACKET_STATISTICS = 6
 SO_RCVBUFFORCE = 33
 SO_TIMESTAMPNS = 35
 HEADER_SIZE = 28  # IPv4 and UDP.
+MTU = 1500
 MAX_PAYLOAD_SIZE = 1232
 MEDIA_PACKET_SIZE = 1184
 QUIC_SHORT_HEADERS = range(0x40, 0x80)
 NETWORK_PREFIX = bytes([172, 28])
 MEDIA, WELCOME, REQUEST, STATUS = 1, 3, 5, 6
 SAMPLE_INTERVAL = 500  # In datagrams.
+
+
+def describe_tcp_message(packet, size):
+    """Returns the IP bytes of a TSO message on a wire, and MEDIA if it can hold a media packet, or else 0."""
+    header_size = 4 * (packet[0] & 0xF)
+    header_size += 4 * (packet[header_size + 12] >> 4)
+    payload_size = size - header_size
+    segment_count = max(1, math.ceil(payload_size / (MTU - header_size)))
+    return payload_size + segment_count * header_size, MEDIA if payload_size >= MEDIA_PACKET_SIZE else 0
 
 
 def capture_datagrams(capture_socket, stop_event, connection):
@@ -29,9 +39,13 @@ def capture_datagrams(capture_socket, stop_event, connection):
             size, ancillary_data, _, _ = capture_socket.recvmsg_into([buffer], 64, socket.MSG_TRUNC)
         except TimeoutError:
             continue
-        if buffer[9] != socket.IPPROTO_UDP or buffer[16:18] != NETWORK_PREFIX:
+        if buffer[9] not in (socket.IPPROTO_UDP, socket.IPPROTO_TCP) or buffer[16:18] != NETWORK_PREFIX:
             continue
         seconds, nanoseconds = struct.unpack("qq", ancillary_data[0][2])
+        if buffer[9] == socket.IPPROTO_TCP:
+            rows.append((seconds + nanoseconds / 1e9, buffer[14], buffer[18], *describe_tcp_message(buffer, size),
+                         0, b"", 0, b"", True))
+            continue
         # A UDP_SEGMENT burst crosses a veth pair unsplit. On a wire, each of its datagrams has headers.
         payload_size = size - HEADER_SIZE
         first_byte = buffer[HEADER_SIZE]

@@ -222,6 +222,18 @@ def check_corruption_verdict(record):
             yield start, None if has_verdict else f"no verdict, although {' '.join(sorted(names))} got corrupt packets"
 
 
+def check_transport(record):
+    """A browser whose UDP has returned gets its media over UDP again."""
+    for period in record.udp_periods:
+        for name in period.names:
+            sizes = collections.Counter()
+            for datagram in record.datagrams:
+                if datagram.receiver == name and period.includes(name, datagram.time):
+                    sizes[datagram.is_tcp] += datagram.ip_size
+            yield period.start, None if sizes[True] < 0.1 * sizes.total() else (
+                f"{name} got {sizes[True]} of {sizes.total()} bytes over TCP after the return of UDP")
+
+
 def check_processes(record):
     for run in record.runs:
         problem = None
@@ -264,5 +276,5 @@ def check_each_stream(check, record):
 
 CHECKS = {function.__name__.removeprefix("check_"): functools.partial(check_each_stream, function) for function in [
     *MEDIA_CHECKS, check_deadline, check_replication, check_upload_cap, check_recovery, check_corruption_response,
-    check_corruption_verdict, check_load_report, check_holdings, check_access, check_uptake]}
+    check_corruption_verdict, check_load_report, check_holdings, check_access, check_uptake, check_transport]}
 CHECKS |= {"processes": check_processes, "confidentiality": check_confidentiality, "switches": check_switches}

@@ -23,6 +23,8 @@ from network import Network
 from record import FEED_DATAGRAM_SIZE, SOURCE_BIT_RATE, SOURCE_SIZE, TS_PACKET_SIZE, Record, Run
 
 PORT = 7000
+WEBSOCKET_PORT = 443
+MAX_NODE_COUNT = 32
 MONITOR_INTERVAL_S = 0.1
 MIN_RECORDED_DELAY_S = 0.02
 MIN_RECORDED_RTNL_WAIT_S = 1
@@ -97,6 +99,7 @@ class Deployment:
         self.keys = directory / "keys"
         subprocess.run([executable, "keygen", self.keys], check=True, capture_output=True)
         self.token_path = self.keys / "viewer.token"
+        self.certificate_path = None  # With one, seeders accept WebSocket.
         self.record.secrets = [path.read_text().strip().split(".")[-1] for path in self.keys.iterdir()]
         self.monitor = threading.Thread(target=self.monitor_processes, daemon=True)
         self.monitor.start()
@@ -113,6 +116,18 @@ class Deployment:
         clip = self.executable.with_name(LOOP_CLIP_NAME).read_bytes()
         self.record.loop_size = len(clip)
         self.record.source = (clip * (SOURCE_SIZE // len(clip) + 1))[:SOURCE_SIZE]
+
+    def enable_websocket(self):
+        self.certificate_path = self.directory / "tls.pem"
+        addresses = ",".join(f"IP:172.28.{index}.2" for index in range(MAX_NODE_COUNT))
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+                        "-subj", "/CN=seeder", "-addext", f"subjectAltName={addresses}", "-keyout",
+                        self.directory / "tls.key", "-out", self.certificate_path], check=True, capture_output=True)
+        os.environ["SSL_CERT_FILE"] = str(self.certificate_path)
+
+    def get_websocket_arguments(self, bootstrap_names):
+        return ["--websocket-urls",
+                ",".join(f"wss://{self.network.get_address(name)}:{WEBSOCKET_PORT}" for name in bootstrap_names)]
 
     def expect_completion(self, names):
         for name in names:
@@ -189,8 +204,12 @@ class Deployment:
     def add_seeder(self, name, cap_mbps, *arguments):
         if not self.record.stream_names:
             arguments += ("--publisher", ",".join(map(self.get_endpoint, self.get_names("publish"))))
-        self.add_node(name, "seed", ["--key", self.keys / "seeder.key", "--listen", self.get_endpoint(name),
-                                     "--upload-cap-mbps", cap_mbps, *arguments], cap_mbps=cap_mbps)
+        endpoint, address = self.get_endpoint(name), self.network.get_address(name)
+        if self.certificate_path:
+            arguments += ("--websocket-listen", f"{address}:{WEBSOCKET_PORT}", "--websocket-host", address,
+                          "--tls-certificate", self.certificate_path, "--tls-key", self.directory / "tls.key")
+        self.add_node(name, "seed", ["--key", self.keys / "seeder.key", "--listen", endpoint, "--upload-cap-mbps",
+                                     cap_mbps, *arguments], cap_mbps=cap_mbps)
 
     def get_viewer_arguments(self, bootstrap_names, token_path=None, stream=""):
         return ["--token-file", token_path or self.token_path, *(["--stream", stream] if stream else []), "--seeders",
@@ -201,20 +220,28 @@ class Deployment:
                                       "--live-delay-ms", live_delay_s * 1000, *arguments], clock_offset_s,
                       live_delay_s=live_delay_s, stream=stream, has_emulated_link="--emulate-link" in arguments)
 
-    def add_browser(self, name, bootstrap_names, home_link=None, token_path=None):
+    def add_browser(self, name, bootstrap_names, home_link=None, token_path=None, stream="", has_udp=True):
         """Returns once the page has reached a seeder."""
         self.network.add_node(name, home_link)
+        if not has_udp:
+            self.network.set_udp_block([name], True)
+        websocket_arguments = self.get_websocket_arguments(bootstrap_names) if self.certificate_path else []
         config = subprocess.check_output([self.executable, "page-config", "--key", self.keys / "seeder.key",
-                                          "--seeders", ",".join(map(self.get_endpoint, bootstrap_names))], text=True)
+                                          "--seeders", ",".join(map(self.get_endpoint, bootstrap_names)),
+                                          *websocket_arguments], text=True)
         self.add_node(name, "watch", [self.browser_kinds[name], "--config", config, "--token-file",
                                       token_path or self.token_path, "--browser-directory",
-                                      self.executable.with_name(BROWSER_DIRECTORY_NAME)],
-                      is_browser=True, has_emulated_link=bool(home_link))
+                                      self.executable.with_name(BROWSER_DIRECTORY_NAME), "--stream", stream],
+                      is_browser=True, stream=stream, has_emulated_link=bool(home_link))
         log_path = pathlib.Path(f"{self.get_process(name).path_prefix}.log")
         while not re.search(r'"state":"(?!connecting|no_seeder)', log_path.read_text()):
             time.sleep(MONITOR_INTERVAL_S)
         # Chromium resets the nice value that it inherits, so other work on the machine would starve it.
         os.setpriority(os.PRIO_PGRP, self.get_process(name).popen.pid, os.getpriority(os.PRIO_PROCESS, 0))
+
+    def switch_stream(self, name, stream):
+        self.record.switches.append((name, stream))
+        os.write(self.get_process(name).popen.stdin.fileno(), f"{stream}\n".encode())
 
     def add_load(self, viewer_count, *arguments, stream=""):
         self.add_node("load", "load", [*self.get_viewer_arguments(self.get_names("seed")[1:3], stream=stream),

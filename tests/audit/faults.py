@@ -114,6 +114,14 @@ class FaultInjector:
             yield
 
     @contextlib.contextmanager
+    def block_udp(self, names):
+        self.log_fault("block the UDP of", names)
+        self.deployment.network.set_udp_block(names, True)
+        yield
+        self.deployment.network.set_udp_block(names, False)
+        self.log_fault("unblock UDP")
+
+    @contextlib.contextmanager
     def split_servers(self, first_side, second_side):
         """Viewers reach both sides."""
         with self.record_interval(self.record.splits, self.deployment.get_names("watch")), \

@@ -379,6 +379,29 @@ def exempt_small_streams_from_cap(record):
                         for datagram in record.datagrams]
 
 
+@register_mutation("integrity", "browser_switches")
+def play_old_stream_after_switch(record):
+    events = get_browser(record).events
+    index = events.index(get_browser(record).get_events("switched")[0])
+    events.insert(index - 1, events.pop(index))
+
+
+@register_mutation("switches", "browser_switches")
+def delay_switch(record):
+    get_browser(record).get_events("switched")[0]["time"] -= 2
+
+
+@register_mutation("upload_cap", "websocket_overload")
+def omit_tcp_overhead_from_cap(record):
+    record.datagrams = [datagram._replace(ip_size=datagram.ip_size * (1.2 if datagram.is_tcp else 1))
+                        for datagram in record.datagrams]
+
+
+@register_mutation("transport", "browser_udp_loss")
+def stay_on_websocket(record):
+    record.datagrams = [datagram._replace(is_tcp=True) for datagram in record.datagrams]
+
+
 def list_undetected_mutations(scenario, record, check_names):
     def collect_problems(check, checked_record):
         return {problem for _, problem in CHECKS[check](checked_record) if problem}

@@ -55,6 +55,11 @@ class Network:
         run_ip_commands(["address flush dev eth0", f"address add {self.get_address(name)}/24 dev eth0",
                          f"route replace default via {self.get_subnet(name)}.1"], self.get_command_prefix(name))
 
+    def set_udp_block(self, names, is_active):
+        """Makes the router discard, or forward again, the UDP of these nodes."""
+        run_ip_commands(f"rule {'add' if is_active else 'del'} {direction} {self.get_subnet(name)}.0/24 ipproto udp "
+                        "blackhole" for name in names for direction in ("from", "to"))
+
     def set_partition(self, first_side, second_side, is_active):
         """Makes the router discard, or forward again, all packets between the sides. The feed is not affected."""
         pairs = [(first, second) for first in first_side for second in second_side]

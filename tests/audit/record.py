@@ -94,6 +94,7 @@ class Record:
     loop_size: int = 0  # If not 0, the source repeats after this many bytes.
     stream_names: tuple = ()  # With named streams, the source has SOURCE_SIZE bytes of each.
     switches: list = dataclasses.field(default_factory=list)  # (viewer name, stream name), as requested
+    udp_periods: list = dataclasses.field(default_factory=list)  # Browsers must have left WebSocket.
     omitted_checks: tuple = ()
     secrets: list = dataclasses.field(default_factory=list)
     feed_times: list = dataclasses.field(default_factory=list)  # Send time of each FEED_DATAGRAM_SIZE bytes.

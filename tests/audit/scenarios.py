@@ -14,6 +14,7 @@ from pool import compute_min_delivery_time_s, start_stream
 from publisher_scenarios import MATCH_LINKS, PUBLISHER_SCENARIOS
 from record import Interval, PermittedGap
 from stream_scenarios import STREAM_SCENARIOS
+from websocket_scenarios import WEBSOCKET_SCENARIOS
 
 # A probe takes 1.2 s, and the nearest segment can be 0.5 s older; the window is 30 s.
 OLDEST_PROBED_AGE_S = 28
@@ -305,7 +306,7 @@ SCENARIOS = PUBLISHER_SCENARIOS | {function.__name__.removeprefix("run_"): funct
     **{behavior: functools.partial(run_corruption, behavior=behavior)
        for behavior in ["withhold_media", "replay_media", "falsify_time", "overstate_capacity",
                         "conceal_corruption"]}}
-SCENARIOS |= STREAM_SCENARIOS
+SCENARIOS |= STREAM_SCENARIOS | WEBSOCKET_SCENARIOS
 SCENARIOS |= {f"browser_{name}": functools.partial(run_with_browsers, scenario=SCENARIOS[name])
               for name in ["takeovers_udp_1s", "takeovers_srt_2s", "publisher_faults", "viewer_faults", "seeder_faults",
                            "half_pool_failure", "rolling_restart", "missed_takeovers", "overload",

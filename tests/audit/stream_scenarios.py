@@ -3,6 +3,7 @@
 import time
 
 from deployment import start_thread
+from home_link import HomeLink
 from publisher_scenarios import FAILURE_DURATION_S, MATCH_LINKS, WARM_UP_S
 
 STREAM_NAMES = ("league/match1", "league/match2", "cup/final")
@@ -60,5 +61,23 @@ def run_stream_overload(deployment, injector):
     injector.sleep_for(25)
 
 
+def run_browser_switches(deployment, injector):
+    """Browsers on both transports switch between streams, also just after a seeder fails. No skip is permitted."""
+    deployment.enable_websocket()
+    seeders = start_streams(deployment, cap_mbps=80, load_viewer_count=0)
+    deployment.browser_kinds = {"switcher0": "chromium", "switcher1": "firefox", "switcher2": "chromium"}
+    streams = dict(zip(deployment.browser_kinds, STREAM_NAMES))
+    for name, stream in streams.items():
+        link = HomeLink(0.05, 0.15, injector.generator.random()) if name == "switcher1" else None
+        deployment.add_browser(name, seeders[:3], link, stream=stream, has_udp=name != "switcher2")
+    injector.sleep_for(WARM_UP_S)
+    for index in range(6):
+        with injector.kill_nodes(injector.generator.sample(seeders, index % 2)):
+            for name, stream in streams.items():
+                streams[name] = injector.generator.choice([other for other in STREAM_NAMES if other != stream])
+                deployment.switch_stream(name, streams[name])
+            injector.sleep_for(8)
+
+
 STREAM_SCENARIOS = {function.__name__.removeprefix("run_"): function
-                    for function in [run_stream_faults, run_stream_overload]}
+                    for function in [run_stream_faults, run_stream_overload, run_browser_switches]}
