@@ -35,6 +35,7 @@ struct LoadOptions {
   NodeHostConfig host;
   LinkFactory make_link;
   LinkFactory make_browser;
+  std::optional<Endpoint> first_endpoint;
   int viewer_count = 0;
   double duration_s = 0;
   std::string report_path;
@@ -137,6 +138,12 @@ int choose_thread_count(const LoadOptions& options) {
   return std::min(count_usable_cores(), (options.viewer_count - 1) / kDefaultViewersPerThread + 1);
 }
 
+void increment_address(Endpoint& endpoint) {
+  for (std::size_t index = endpoint.address.size(); index > 0; --index) {
+    if (++endpoint.address[index - 1] != 0) return;
+  }
+}
+
 void run_viewers(const LoadOptions& options, const ViewerConfig& viewer, std::deque<RecordCollector>& collectors,
                  LoadProgress& progress) {
   const TimePoint start_time = read_clock();
@@ -144,8 +151,13 @@ void run_viewers(const LoadOptions& options, const ViewerConfig& viewer, std::de
   std::deque<VerifiedPartCache> part_caches;
   while (part_caches.size() < collectors.size()) part_caches.emplace_back(viewer.token);
   std::vector<ViewerPlan> plans;
+  std::optional<Endpoint> local_endpoint = options.first_endpoint;
   for (int index = 0; index < options.viewer_count; ++index) {
     NodeHostConfig host = options.host;
+    if (local_endpoint) {
+      host.socket.local_endpoint = *local_endpoint;
+      increment_address(*local_endpoint);
+    }
     host.handle_event = [&progress, state = LoadProgress::ViewerState::kJoining](const Event& event) mutable {
       progress.record_event(event, state);
     };
@@ -241,6 +253,13 @@ CommandRunner configure_load_command(CLI::App& parser) {
                   "What a viewer misses before it starts counts as skipped, but does not fail the run");
   add_number_option(parser, "--max-skip-ratio", options->max_skip_ratio, 0.0, 1.0, "A higher ratio fails the run");
   add_socket_options(parser, options->host.socket);
+  const auto set_first_address = [options](const std::string& text) {
+    const auto address = parse_ip_address(text);
+    if (!address) throw UserError("--first-address is \"{}\"; expected an IP address", text);
+    options->first_endpoint = Endpoint{*address};
+  };
+  parser.add_option_function<std::string>("--first-address", set_first_address, "Viewers bind consecutive local addresses from this one")
+      ->type_name("IP")->group("Testing");
   parser.add_flag_callback(
       "--webtransport", [options] { options->host.make_tunnel = make_client_tunnel; }, "Connect as browsers do");
   const auto set_browser = [options](const std::string& name) {

@@ -1,4 +1,4 @@
-"""Captures every datagram and TCP segment that enters the router, with the kernel's timestamp, in a process of its own."""
+"""Captures every UDP and TCP packet that enters the router, with the kernel's timestamp, in a process of its own."""
 
 import math
 import multiprocessing

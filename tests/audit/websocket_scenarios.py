@@ -43,7 +43,7 @@ def run_websocket_faults(deployment, injector):
 
 
 def run_websocket_overload(deployment, injector):
-    """Viewers with 10% loss fill the caps. Their link then fails briefly, so that all connections retransmit at once."""
+    """Viewers with 10% loss fill the caps. Their link then fails briefly, so all connections retransmit at once."""
     deployment.record.is_load_admitted = False
     seeders = start_websocket_stream(deployment, seeder_count=6, cap_mbps=14)
     add_lossy_node(deployment, "load", 0.1, 0.1)
