@@ -258,8 +258,11 @@ CommandRunner configure_load_command(CLI::App& parser) {
     if (!address) throw UserError("--first-address is \"{}\"; expected an IP address", text);
     options->first_endpoint = Endpoint{*address};
   };
-  parser.add_option_function<std::string>("--first-address", set_first_address, "Viewers bind consecutive local addresses from this one")
-      ->type_name("IP")->group("Testing");
+  parser
+      .add_option_function<std::string>("--first-address", set_first_address,
+                                        "Viewers bind consecutive local addresses from this one")
+      ->type_name("IP")
+      ->group("Testing");
   parser.add_flag_callback(
       "--webtransport", [options] { options->host.make_tunnel = make_client_tunnel; }, "Connect as browsers do");
   const auto set_browser = [options](const std::string& name) {

@@ -21,6 +21,8 @@ TlsCredentials make_credentials() {
   check_openssl_status(SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION));
   check_openssl_status(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256"));
   check_openssl_status(SSL_CTX_set_cipher_list(context, "ECDHE-ECDSA-AES128-GCM-SHA256:ECDHE-RSA-AES128-GCM-SHA256"));
+  // As for QUIC. A client that could choose P-384 or P-521 would cost milliseconds of CPU time.
+  check_openssl_status(SSL_CTX_set1_groups_list(context, "X25519:P-256"));
   // A ticket would be the first record under the keys that TlsRecords takes over.
   check_openssl_status(SSL_CTX_set_num_tickets(context, 0));
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
