@@ -23,7 +23,15 @@ struct Http3Frame {
 using HttpFields = std::map<std::string, std::string, std::less<>>;
 
 // Both remove their result from the front of `input`, or leave `input` unchanged if it is incomplete.
-std::optional<std::uint64_t> take_quic_integer(ByteView& input);
+inline std::optional<std::uint64_t> take_quic_integer(ByteView& input) {
+  if (input.empty()) return std::nullopt;
+  const std::size_t size = std::size_t{1} << (input[0] >> 6);
+  if (input.size() < size) return std::nullopt;
+  std::uint64_t value = input[0] & 0x3F;
+  for (const std::uint8_t byte : input.subspan(1, size - 1)) value = value << 8 | byte;
+  input = input.subspan(size);
+  return value;
+}
 std::optional<Http3Frame> take_frame(ByteView& input);
 
 // Requires `value` < 2^62.

@@ -6,7 +6,6 @@
 #include "protocol/wire.h"
 #include "webtransport/gnutls_support.h"
 #include "webtransport/http3_framing.h"
-#include "webtransport/ngtcp2_internals.h"
 #include "webtransport/ngtcp2_support.h"
 #include "webtransport/quic_client_internals.h"
 #include "webtransport/quic_packets.h"

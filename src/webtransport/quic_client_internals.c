@@ -4,6 +4,21 @@
 
 _Static_assert(NGTCP2_VERSION_NUM == 0x010b00, "this file writes to the private structures of ngtcp2 1.11.0");
 
+// Above what a viewer requests during the longest outage that its connection survives.
+enum { kWindowBytes = 16 << 20 };
+
+// ngtcp2 also calls this after a change of the peer's address.
+static void reset_window(ngtcp2_cc* controller, ngtcp2_conn_stat* statistics, ngtcp2_tstamp now) {
+  (void)controller;
+  (void)now;
+  statistics->cwnd = kWindowBytes;
+}
+
+void install_fixed_window(ngtcp2_conn* connection) {
+  connection->cc = (ngtcp2_cc){.log = connection->cc.log, .reset = reset_window};
+  reset_window(&connection->cc, &connection->cstat, 0);
+}
+
 int cancel_acknowledgement(ngtcp2_conn* connection) {
   const int was_scheduled = connection->pktns.acktr.first_unacked_ts != UINT64_MAX;
   ngtcp2_acktr_commit_ack(&connection->pktns.acktr);

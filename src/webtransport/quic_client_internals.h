@@ -7,6 +7,8 @@
 extern "C" {
 #endif
 
+// Replaces the congestion controller with a constant window.
+void install_fixed_window(ngtcp2_conn* connection);
 // Cancels the ACK frame that ngtcp2 has scheduled for 1-RTT packets. Returns whether there was one.
 int cancel_acknowledgement(ngtcp2_conn* connection);
 // Makes the next 1-RTT packet carry an ACK frame.

@@ -1,330 +1,262 @@
+// The input and the timers of QuicConnection.
 #include "webtransport/quic_connection.h"
 
-#include <gnutls/crypto.h>
-
 #include <algorithm>
+#include <utility>
 
-#include "webtransport/gnutls_support.h"
-#include "webtransport/ngtcp2_internals.h"
-#include "webtransport/ngtcp2_support.h"
+#include "common/prefetch.h"
 
 namespace braidcast {
 namespace {
 
-// A media packet with the longest short header, a DATAGRAM frame's type and length, a quarter stream ID and the tag.
-constexpr std::size_t kMaxPacketSize = (1 + NGTCP2_MAX_CIDLEN + 4) + (1 + 2) + 1 + kPacketSize + 16;
-static_assert(kMaxPacketSize <= kMaxMessageSize, "a packet fits the IPv6 minimum MTU");
-// The limits of one UDP_SEGMENT message. With its headers it must stay below 64 kB, or the kernel segments it in
-// software. The longest burst fits if the peer's connection ID is empty, as Chromium's is.
-constexpr std::size_t kMaxBatchSize = 65'468;
-constexpr std::size_t kMaxBatchPacketCount = 64;
-constexpr int kMaxCoalescedCount = 10;
-// Tells apart more packets than a session can get before its idle timeout.
-constexpr std::size_t kPacketNumberSize = 3;
-// Never raised, so they bound what a peer can make this side buffer. Media travels in datagrams.
-constexpr std::uint64_t kMaxStreamDataSize = 16'384;
-constexpr std::uint64_t kMaxStreamCount = 8;
-// For each encryption level. QUIC has no flow control for it. A ClientHello with a post-quantum key has 2 kB.
-constexpr std::uint64_t kMaxCryptoDataSize = 16'384;
-
-// Shared by the connections of a thread, so that it stays in the cache.
-std::uint8_t* get_batch_buffer() {
-  thread_local Bytes buffer(kMaxBatchSize + kMaxPacketSize);
-  return buffer.data();
-}
-
-ngtcp2_settings make_settings(TimePoint now) {
-  ngtcp2_settings settings;
-  ngtcp2_settings_default(&settings);
-  settings.initial_ts = to_timestamp(now);
-  // The default of 333 ms repeats a lost handshake packet only after 1 s.
-  settings.initial_rtt = 100 * NGTCP2_MILLISECONDS;
-  settings.max_tx_udp_payload_size = kMaxPacketSize;
-  settings.no_tx_udp_payload_size_shaping = 1;
-  settings.no_pmtud = 1;
-  return settings;
-}
-
-ngtcp2_transport_params make_parameters() {
-  ngtcp2_transport_params parameters;
-  ngtcp2_transport_params_default(&parameters);
-  parameters.initial_max_streams_bidi = parameters.initial_max_streams_uni = kMaxStreamCount;
-  parameters.initial_max_data = parameters.initial_max_stream_data_uni = kMaxStreamDataSize;
-  parameters.initial_max_stream_data_bidi_local = parameters.initial_max_stream_data_bidi_remote = kMaxStreamDataSize;
-  parameters.max_datagram_frame_size = UINT16_MAX;
-  parameters.max_idle_timeout = 30 * NGTCP2_SECONDS;
-  return parameters;
-}
+constexpr std::size_t kShortHeaderNumberOffset = 1 + sizeof(QuicConnectionId);
+constexpr std::size_t kMaxEarlyPacketCount = 4;
+constexpr std::size_t kMaxAnsweredChallengeCount = 4;  // Of one packet.
+// A peer that acknowledges nothing could otherwise make the server queue a frame for each of its own.
+constexpr std::size_t kMaxReliableFrameCount = 64;
+// The event loop may run a timer this late, and kMaxAckDelay includes that.
+constexpr Duration kTimerGranularity = 5ms;
 
 }  // namespace
 
-class QuicConnection::Implementation {
- public:
-  Implementation(TimePoint now, const TlsContext& tls, const Secret& reset_secret, const Endpoint& peer,
-                 const InitialPacket* initial, QuicObserver& observer)
-      : observer_(observer),
-        tls_(tls),
-        session_(tls.make_session()),
-        reset_secret_(reset_secret),
-        first_id_byte_(initial != nullptr ? initial->destination_id[0] : generate_connection_id(0)[1]) {
-    const ngtcp2_callbacks callbacks = make_callbacks();
-    ngtcp2_settings settings = make_settings(now);
-    ngtcp2_transport_params parameters = make_parameters();
-    ngtcp2_cid id{};
-    QuicPath path(peer);
-    int status = 0;
-    if (initial != nullptr) {
-      issue_connection_id(id, parameters.stateless_reset_token);
-      const bool is_retry = !initial->original_destination_id.empty();
-      parameters.stateless_reset_token_present = parameters.original_dcid_present = 1;
-      parameters.original_dcid = to_ngtcp2_id(is_retry ? initial->original_destination_id : initial->destination_id);
-      if (is_retry) {
-        parameters.retry_scid = to_ngtcp2_id(initial->destination_id);
-        parameters.retry_scid_present = 1;
-        settings.token = initial->token.data();
-        settings.tokenlen = initial->token.size();
-        settings.token_type = NGTCP2_TOKEN_TYPE_RETRY;
-      }
-      const ngtcp2_cid peer_id = to_ngtcp2_id(initial->source_id);
-      status = ngtcp2_conn_server_new(&connection_, &peer_id, &id, path.get_path(), initial->version, &callbacks,
-                                      &settings, &parameters, &allocator_, this);
-    } else {
-      const ngtcp2_cid peer_id = to_ngtcp2_id(generate_connection_id(first_id_byte_));
-      status = ngtcp2_conn_client_new(&connection_, &peer_id, &id, path.get_path(), NGTCP2_PROTO_VER_V1, &callbacks,
-                                      &settings, &parameters, &allocator_, this);
-    }
-    if (status != 0) throw std::bad_alloc();
-    install_fixed_window(connection_);
-    gnutls_session_set_ptr(session_.get(), &reference_);
-    ngtcp2_conn_set_tls_native_handle(connection_, session_.get());
-  }
-  Implementation(const Implementation&) = delete;
-  Implementation& operator=(const Implementation&) = delete;
-  ~Implementation() { ngtcp2_conn_del(connection_); }
-
- private:
-  friend class QuicConnection;
-
-  static Implementation& get_self(void* user_data) { return *static_cast<Implementation*>(user_data); }
-  static ngtcp2_callbacks make_callbacks();
-
-  void issue_connection_id(ngtcp2_cid& result, std::uint8_t* reset_token) {
-    const QuicConnectionId id = generate_connection_id(first_id_byte_);
-    result = to_ngtcp2_id(id);
-    std::ranges::copy(derive_reset_token(reset_secret_, id), reset_token);
-    observer_.handle_connection_id(id, true);
-  }
-
-  // Sends stream data, acknowledgements and the handshake.
-  void send_frames(TimePoint now) {
-    needs_flush_ = false;
-    while (!is_closed_) {
-      const StreamData* data = unsent_index_ < streams_.size() ? &streams_[unsent_index_] : nullptr;
-      const ByteView unsent = data != nullptr ? ByteView(data->bytes).subspan(unsent_offset_) : ByteView{};
-      QuicPath path;
-      ngtcp2_ssize accepted_size = -1;
-      const ngtcp2_ssize size = ngtcp2_conn_write_stream(
-          connection_, path.get_path(), nullptr, get_batch_buffer(), NGTCP2_MAX_UDP_PAYLOAD_SIZE, &accepted_size,
-          data != nullptr && data->is_last ? NGTCP2_WRITE_STREAM_FLAG_FIN : 0, data != nullptr ? data->stream_id : -1,
-          unsent.data(), unsent.size(), to_timestamp(now));
-      // A peer whose flow control blocks these few bytes also ends here.
-      if (size < 0) return handle_error(now, static_cast<int>(size));
-      if (size == 0) return;
-      unsent_offset_ += std::max<ngtcp2_ssize>(accepted_size, 0);
-      if (data != nullptr && unsent_offset_ == data->bytes.size()) {
-        ++unsent_index_;
-        unsent_offset_ = 0;
-      }
-      observer_.send_packets(now, path.get_peer(), ByteView(get_batch_buffer(), size), size, false);
-    }
-  }
-
-  void handle_error(TimePoint now, int status) {
-    needs_retry_ = status == NGTCP2_ERR_RETRY;
-    is_closed_ = status == NGTCP2_ERR_DRAINING || status == NGTCP2_ERR_DROP_CONN || status == NGTCP2_ERR_RETRY ||
-                 status == NGTCP2_ERR_IDLE_CLOSE;
-    ngtcp2_ccerr error{};
-    ngtcp2_ccerr_set_liberr(&error, status, nullptr, 0);
-    if (status == NGTCP2_ERR_CRYPTO) {
-      ngtcp2_ccerr_set_tls_alert(&error, ngtcp2_conn_get_tls_alert(connection_), nullptr, 0);
-    }
-    send_close(now, error);
-  }
-
-  void send_close(TimePoint now, const ngtcp2_ccerr& error) {
-    if (std::exchange(is_closed_, true)) return;
-    QuicPath path;
-    const ngtcp2_ssize size =
-        ngtcp2_conn_write_connection_close(connection_, path.get_path(), nullptr, get_batch_buffer(),
-                                           NGTCP2_MAX_UDP_PAYLOAD_SIZE, &error, to_timestamp(now));
-    if (size > 0) observer_.send_packets(now, path.get_peer(), ByteView(get_batch_buffer(), size), size, false);
-  }
-
-  QuicObserver& observer_;
-  TlsContext tls_;
-  std::shared_ptr<gnutls_session_int> session_;
-  Secret reset_secret_;
-  std::uint8_t first_id_byte_;
-  std::size_t memory_size_ = 0;
-  ngtcp2_mem allocator_ = make_counting_allocator(memory_size_);
-  ngtcp2_conn* connection_ = nullptr;
-  ngtcp2_crypto_conn_ref reference_{
-      [](ngtcp2_crypto_conn_ref* reference) { return get_self(reference->user_data).connection_; }, this};
-  std::vector<StreamData> streams_;  // ngtcp2 retransmits from these bytes.
-  std::size_t unsent_index_ = 0;
-  std::size_t unsent_offset_ = 0;
-  std::vector<Bytes> received_datagrams_;  // Delivered after ngtcp2 returns, because their handler sends.
-  bool limits_coalescing_ = false;
-  bool needs_flush_ = true;
-  bool is_closed_ = false;
-  bool needs_retry_ = false;
-};
-
-ngtcp2_callbacks QuicConnection::Implementation::make_callbacks() {
-  ngtcp2_callbacks callbacks = make_crypto_callbacks();
-  callbacks.get_new_connection_id = [](ngtcp2_conn*, ngtcp2_cid* id, std::uint8_t* token, std::size_t, void* self) {
-    get_self(self).issue_connection_id(*id, token);
-    return 0;
-  };
-  callbacks.remove_connection_id = [](ngtcp2_conn*, const ngtcp2_cid* removed, void* self) {
-    QuicConnectionId id;
-    std::copy_n(removed->data, id.size(), id.begin());
-    get_self(self).observer_.handle_connection_id(id, false);
-    return 0;
-  };
-  callbacks.recv_crypto_data = [](ngtcp2_conn* connection, ngtcp2_encryption_level level, std::uint64_t offset,
-                                  const std::uint8_t* data, std::size_t size, void* self) {
-    // GnuTLS would obey a KeyUpdate, which RFC 9001, Section 6 forbids, and make ngtcp2 install its keys twice.
-    const bool is_forbidden = ngtcp2_conn_is_server(connection) != 0 && level == NGTCP2_ENCRYPTION_LEVEL_1RTT;
-    if (is_forbidden || offset + size > kMaxCryptoDataSize) {
-      ngtcp2_conn_set_tls_alert(connection, GNUTLS_A_UNEXPECTED_MESSAGE);
-      return NGTCP2_ERR_CRYPTO;
-    }
-    return ngtcp2_crypto_recv_crypto_data_cb(connection, level, offset, data, size, self);
-  };
-  callbacks.path_validation = [](ngtcp2_conn*, std::uint32_t, const ngtcp2_path* validated_path, const ngtcp2_path*,
-                                 ngtcp2_path_validation_result result, void* self) {
-    QuicPath path;
-    ngtcp2_path_copy(path.get_path(), validated_path);
-    if (result == NGTCP2_PATH_VALIDATION_RESULT_SUCCESS) get_self(self).observer_.handle_migration(path.get_peer());
-    return 0;
-  };
-  callbacks.recv_tx_key = [](ngtcp2_conn*, ngtcp2_encryption_level level, void* self) {
-    if (level == NGTCP2_ENCRYPTION_LEVEL_1RTT) get_self(self).observer_.handle_application_keys();
-    return 0;
-  };
-  callbacks.recv_stream_data = [](ngtcp2_conn*, std::uint32_t flags, std::int64_t stream_id, std::uint64_t,
-                                  const std::uint8_t* data, std::size_t size, void* self, void*) {
-    get_self(self).observer_.handle_stream_data(stream_id, {data, size}, (flags & NGTCP2_STREAM_DATA_FLAG_FIN) != 0);
-    return 0;
-  };
-  callbacks.stream_reset = [](ngtcp2_conn*, std::int64_t stream_id, std::uint64_t, std::uint64_t, void* self, void*) {
-    get_self(self).observer_.handle_stream_data(stream_id, {}, true);
-    return 0;
-  };
-  callbacks.recv_datagram = [](ngtcp2_conn*, std::uint32_t, const std::uint8_t* data, std::size_t size, void* self) {
-    get_self(self).received_datagrams_.emplace_back(data, data + size);
-    return 0;
-  };
-  return callbacks;
+QuicConnection::QuicConnection(TimePoint now, const TlsContext& tls, const Secret& reset_secret, const Endpoint& peer,
+                               const InitialPacket& initial, QuicObserver& observer)
+    : observer_(observer),
+      idle_start_time_(now),
+      path_(peer),
+      peer_ids_(initial.source_id),
+      local_ids_(initial.destination_id[0], reset_secret, observer) {
+  handshake_ = std::make_unique<Handshake>(
+      tls, initial, encode_server_parameters(initial, local_ids_.get_oldest_id(), reset_secret), application_);
+  if (!initial.original_destination_id.empty()) path_.remove_amplification_limit();
 }
 
-QuicConnection::QuicConnection(TimePoint now, const TlsContext& tls, const Secret& reset_secret, const Endpoint& peer,
-                               const InitialPacket* initial, QuicObserver& observer)
-    : implementation_(std::make_unique<Implementation>(now, tls, reset_secret, peer, initial, observer)) {}
+PacketSpace* QuicConnection::find_space(EncryptionLevel level) {
+  if (handshake_) return handshake_->find_space(level);
+  return level == EncryptionLevel::kApplication ? &application_ : nullptr;
+}
 
-QuicConnection::~QuicConnection() = default;
+void QuicConnection::prefetch_receive_state() const {
+  prefetch_memory(
+      this, reinterpret_cast<const char*>(&application_) - reinterpret_cast<const char*>(this) + 2 * kCacheLineSize);
+  PacketDecryptor::prefetch_keys(application_.decryptor);
+  prefetch_memory(&application_.encryptor, 1);
+}
 
-void QuicConnection::receive_packet(TimePoint now, const Endpoint& source, ByteView packet) {
-  Implementation& self = *implementation_;
-  if (self.is_closed_) return;
-  QuicPath path(source);
-  const int status =
-      ngtcp2_conn_read_pkt(self.connection_, path.get_path(), nullptr, packet.data(), packet.size(), to_timestamp(now));
-  if (status != 0) return self.handle_error(now, status);
-  self.needs_flush_ = true;
-  for (const Bytes& payload : self.received_datagrams_) self.observer_.handle_datagram(payload);
-  self.received_datagrams_.clear();
+void QuicConnection::receive_packet(TimePoint now, const Endpoint& source, ByteView datagram) {
+  if (source == path_.get_address()) {
+    path_.add_received_size(datagram.size());
+  } else if (handshake_) {
+    return;  // RFC 9000, Section 9.
+  }
+  const bool may_have_initial_packet = datagram.size() >= kMinInitialDatagramSize;
+  while (!is_closed_ && !datagram.empty() && has_long_header(datagram)) {
+    const std::optional<LongHeader> header = parse_long_header(datagram);
+    const ByteView packet = datagram.first(header ? header->packet_size : datagram.size());
+    if (header && header->level && (header->level != EncryptionLevel::kInitial || may_have_initial_packet))
+      receive_protected_packet(now, source, *header->level, packet, header->number_offset);
+    datagram = datagram.subspan(packet.size());
+    if (!is_closed_ && handshake_ && handshake_->is_complete()) finish_handshake(now);
+  }
+  if (!handshake_) {
+    if (is_quic_packet(datagram))
+      receive_protected_packet(now, source, EncryptionLevel::kApplication, datagram, kShortHeaderNumberOffset);
+    needs_flush_ |= application_.reliable_frames.has_unsent_frames();
+    return;
+  }
+  needs_flush_ = true;
+  if (is_quic_packet(datagram) && datagram.size() <= kMaxReceivedDatagramSize &&
+      handshake_->early_packets.size() < kMaxEarlyPacketCount) {
+    handshake_->early_packets.emplace_back(datagram.begin(), datagram.end());
+  }
+  // A first packet that is not authentic must leave no state.
+  if (const PacketSpace* space = find_space(EncryptionLevel::kInitial))
+    is_closed_ |= space->received_packets.get_largest_number() < 0;
+}
+
+void QuicConnection::receive_protected_packet(TimePoint now, const Endpoint& source, EncryptionLevel level,
+                                              ByteView bytes, std::size_t number_offset) {
+  PacketSpace* const space = find_space(level);
+  ByteArray<kMaxReceivedDatagramSize> buffer;
+  if (is_closed_ || space == nullptr || (handshake_ && !space->decryptor) || bytes.size() > buffer.size()) return;
+  PacketDecryptor& decryptor = *space->decryptor;
+  const std::int64_t largest_number = space->received_packets.get_largest_number();
+  const std::uint64_t update_count = decryptor.get_update_count();
+  const auto decrypted = decryptor.decrypt_packet(bytes, number_offset, largest_number, buffer.data());
+  if (decryptor.exceeds_integrity_limit()) return send_close(now, QuicError::kAeadLimitReached);
+  if (!decrypted || !space->received_packets.add_number(now, decrypted->number)) return;
+  if (decryptor.get_update_count() != update_count) {  // RFC 9001, Sections 6.2 and 6.5.
+    if (space->encryptor->get_update_count() == update_count) space->encryptor->update_key();
+    previous_key_deadline_ = now + 3 * get_probe_timeout();
+  }
+  if (level == EncryptionLevel::kHandshake) {  // RFC 9000, Section 8.1, and RFC 9001, Section 4.9.1.
+    path_.remove_amplification_limit();
+    handshake_->discard_initial_keys();
+  }
+  idle_start_time_ = now;
+  has_sent_since_receipt_ = false;
+
+  if (decrypted->has_reserved_bits || decrypted->frames.empty()) return send_close(now, QuicError::kProtocolViolation);
+  ReceivedPacket packet{now, level, *space, parse_destination_id(bytes).value_or(QuicConnectionId{})};
+  if (const QuicError error = receive_frames(packet, decrypted->frames); error != QuicError::kNone)
+    return send_close(now, error);
+  if (is_closed_) return;
+  if (!packet.is_probing && decrypted->number > largest_number) {  // RFC 9000, Section 9.3.
+    if (source != path_.get_address()) {
+      change_path(packet, source);
+      path_.add_received_size(bytes.size());
+    }
+    current_local_id_ = packet.destination_id;
+  }
+  if (!packet.challenges.empty()) answer_challenges(packet, source, bytes.size());
+  for (const ByteView payload : packet.datagrams) observer_.handle_datagram(payload);
+}
+
+QuicError QuicConnection::receive_frames(ReceivedPacket& packet, ByteView frames) {
+  while (!frames.empty() && !is_closed_) {
+    const std::optional<QuicFrame> frame = take_quic_frame(frames);
+    if (!frame) return QuicError::kFrameEncoding;
+    packet.is_probing &= is_any_frame_of<PaddingFrame, NewConnectionIdFrame, PathFrame>(*frame);
+    if (!is_any_frame_of<PaddingFrame, AckFrame>(*frame)) {
+      const bool may_delay_ack = packet.level == EncryptionLevel::kApplication && !is_any_frame_of<StreamFrame>(*frame);
+      packet.space.received_packets.request_ack(packet.time + (may_delay_ack ? kMaxAckDelay - kTimerGranularity : 0s));
+    }
+    if (const QuicError error = receive_frame(packet, *frame); error != QuicError::kNone) return error;
+    if (is_stream_blocked_) return QuicError::kInternal;
+    if (application_.reliable_frames.get_frame_count() > kMaxReliableFrameCount) return QuicError::kConnectionIdLimit;
+  }
+  return QuicError::kNone;
+}
+
+QuicError QuicConnection::receive_frame(ReceivedPacket& packet, const QuicFrame& frame) {
+  if (const auto* ack = std::get_if<AckFrame>(&frame)) return receive_ack(packet, *ack);
+  if (const auto* crypto = std::get_if<CryptoFrame>(&frame)) return receive_crypto_data(packet, *crypto);
+  if (is_any_frame_of<PaddingFrame, PingFrame>(frame)) return QuicError::kNone;
+  const auto* close = std::get_if<CloseFrame>(&frame);
+  // RFC 9000, Section 12.4.
+  const bool is_allowed = packet.level == EncryptionLevel::kApplication || (close && !close->is_from_application);
+  if (!is_allowed || is_any_frame_of<ServerOnlyFrame>(frame)) return QuicError::kProtocolViolation;
+  is_closed_ = close != nullptr;
+  if (const auto* datagram = std::get_if<DatagramFrame>(&frame)) packet.datagrams.push_back(datagram->payload);
+  if (const auto* stream = std::get_if<StreamFrame>(&frame)) return receive_stream_data(*stream);
+  if (const auto* control = std::get_if<StreamControlFrame>(&frame)) return streams_.receive_control_frame(*control);
+  if (const auto* id = std::get_if<NewConnectionIdFrame>(&frame))
+    return peer_ids_.add_id(*id, application_.reliable_frames);
+  if (const auto* id = std::get_if<RetireConnectionIdFrame>(&frame))
+    return local_ids_.retire_id(*id, packet.destination_id, application_.reliable_frames);
+  if (const auto* path = std::get_if<PathFrame>(&frame)) {
+    if (!path->is_response && packet.challenges.size() < kMaxAnsweredChallengeCount)
+      packet.challenges.push_back(path->data);
+    if (path->is_response && path_.receive_response(packet.time, path->data))
+      observer_.handle_migration(path_.get_address());
+  }
+  return QuicError::kNone;
+}
+
+QuicError QuicConnection::receive_ack(ReceivedPacket& packet, const AckFrame& frame) {
+  PacketSpace& space = packet.space;
+  if (frame.largest_number >= space.encryptor->get_next_number()) return QuicError::kProtocolViolation;
+  space.largest_acknowledged_number = std::max(space.largest_acknowledged_number, frame.largest_number);
+  if (const std::optional<Duration> rtt = space.reliable_frames.receive_ack(packet.time, frame)) {
+    const std::uint64_t max_encoded_delay = peer_.max_ack_delay / 1us >> peer_.ack_delay_exponent;
+    rtt_.add_sample(*rtt, Duration(std::min(frame.encoded_delay, max_encoded_delay) << peer_.ack_delay_exponent));
+  }
+  return QuicError::kNone;
+}
+
+QuicError QuicConnection::receive_crypto_data(const ReceivedPacket& packet, const CryptoFrame& frame) {
+  // A client has no message after its Finished: RFC 9001, Sections 4.4 and 6.
+  if (packet.level == EncryptionLevel::kApplication) return QuicError::kUnexpectedTlsMessage;
+  const bool had_application_keys = application_.encryptor.has_value();
+  if (had_application_keys && packet.level == EncryptionLevel::kInitial) {
+    // RFC 9002, Section 6.2.3: a repeated ClientHello shows that the answer was lost.
+    for (const EncryptionLevel level : kEncryptionLevels) find_space(level)->reliable_frames.repeat_frames();
+  }
+  const QuicError error = handshake_->receive_data(packet.level, frame);
+  if (error == QuicError::kNone && !had_application_keys && application_.encryptor) {
+    peer_ = *handshake_->get_peer_parameters();
+    streams_.set_limits(peer_.stream_limits);
+    observer_.handle_application_keys();
+  }
+  return error;
+}
+
+QuicError QuicConnection::receive_stream_data(const StreamFrame& frame) {
+  std::optional<StreamData> delivery;
+  const QuicError error = streams_.receive_data(frame, delivery);
+  if (delivery) observer_.handle_stream_data(delivery->stream_id, delivery->bytes, delivery->is_last);
+  return error;
+}
+
+void QuicConnection::write_stream(const StreamData& data) { is_stream_blocked_ |= !streams_.write_data(data); }
+
+void QuicConnection::change_path(const ReceivedPacket& packet, const Endpoint& source) {
+  // RFC 9000, Section 9.3.3: if an attacker has forwarded the packet, the peer's answer returns to the old path.
+  if (path_.get_address() == path_.get_validated_address()) {
+    send_path_frames(packet.time, path_.get_address(), peer_ids_.get_current_id(),
+                     encode_quic_frame({QuicFrameType::kPathChallenge}, generate_path_challenge()), SIZE_MAX);
+  }
+  // RFC 9000, Section 9.5: a peer that hides its migration from observers also changes its destination ID.
+  if (packet.destination_id != current_local_id_) peer_ids_.switch_to_spare_id(application_.reliable_frames);
+  path_.change_address(packet.time, source, rtt_.get_probe_timeout());
+}
+
+void QuicConnection::answer_challenges(const ReceivedPacket& packet, const Endpoint& source, std::size_t packet_size) {
+  Bytes frames;
+  for (const ByteView data : packet.challenges)
+    std::ranges::copy(encode_quic_frame({QuicFrameType::kPathResponse}, data), std::back_inserter(frames));
+  const bool is_current_path = source == path_.get_address();
+  const bool keeps_id = is_current_path || packet.destination_id == current_local_id_;
+  send_path_frames(packet.time, source, keeps_id ? peer_ids_.get_current_id() : peer_ids_.get_spare_id(),
+                   std::move(frames),
+                   is_current_path ? path_.get_send_budget() : PeerPath::kAmplificationFactor * packet_size);
+}
+
+void QuicConnection::finish_handshake(TimePoint now) {
+  const std::vector<Bytes> early_packets = std::move(handshake_->early_packets);
+  handshake_.reset();
+  application_.decryptor.value().enable_key_updates();
+  application_.reliable_frames.add_frame({QuicFrameType::kHandshakeDone});
+  local_ids_.issue_spare_id(application_.reliable_frames);
+  for (const Bytes& packet : early_packets)
+    receive_protected_packet(now, path_.get_address(), EncryptionLevel::kApplication, packet, kShortHeaderNumberOffset);
 }
 
 void QuicConnection::process_timeouts(TimePoint now) {
-  Implementation& self = *implementation_;
-  if (self.is_closed_) return;
-  const int status = ngtcp2_conn_handle_expiry(self.connection_, to_timestamp(now));
-  status == 0 ? self.send_frames(now) : self.handle_error(now, status);
+  is_closed_ |= now >= get_idle_deadline();
+  if (is_closed_ || now < get_next_timeout()) return;
+  if (now >= previous_key_deadline_) {
+    application_.decryptor->discard_previous_key();
+    previous_key_deadline_ = kNever;
+  }
+  if (const std::optional<PathChallenge> challenge = path_.process_timeout(now)) {
+    send_path_frames(now, path_.get_address(), peer_ids_.get_current_id(),
+                     encode_quic_frame({QuicFrameType::kPathChallenge}, *challenge), path_.get_send_budget());
+  }
+  for (const EncryptionLevel level : kEncryptionLevels) {
+    if (PacketSpace* space = find_space(level))
+      space->reliable_frames.process_timeout(now, handshake_ ? rtt_.get_probe_timeout() : get_probe_timeout());
+  }
+  needs_flush_ = false;
+  while (send_frames(now)) {
+  }
+}
+
+// RFC 9000, Section 10.1.
+TimePoint QuicConnection::get_idle_deadline() const {
+  return idle_start_time_ + std::max(peer_.idle_timeout, 3 * get_probe_timeout());
 }
 
 TimePoint QuicConnection::get_next_timeout() const {
-  if (implementation_->is_closed_ || implementation_->needs_flush_) return kDistantPast;
-  const ngtcp2_tstamp expiry = ngtcp2_conn_get_expiry(implementation_->connection_);
-  return TimePoint(Duration(expiry / NGTCP2_MICROSECONDS + 1));
-}
-
-std::optional<std::int64_t> QuicConnection::open_stream(bool is_bidirectional) {
-  std::int64_t stream_id = 0;
-  const auto open = is_bidirectional ? ngtcp2_conn_open_bidi_stream : ngtcp2_conn_open_uni_stream;
-  if (open(implementation_->connection_, &stream_id, nullptr) != 0) return std::nullopt;
-  return stream_id;
-}
-
-void QuicConnection::write_stream(StreamData data) {
-  implementation_->streams_.push_back(std::move(data));
-  implementation_->needs_flush_ = true;
-}
-
-void QuicConnection::send_datagrams(TimePoint now, ByteView prefix, std::span<const ByteView> payloads) {
-  Implementation& self = *implementation_;
-  std::uint8_t* const buffer = get_batch_buffer();
-  std::size_t batch_size = 0;
-  std::size_t segment_size = 0;
-  Endpoint destination;
-  QuicPath path;
-  for (int count = 1; !payloads.empty() && !self.is_closed_; ++count) {
-    const std::size_t number_size =
-        kPacketNumberSize + (self.limits_coalescing_ && count % kMaxCoalescedCount != 0 ? 1 : 0);
-    const std::array<ngtcp2_vec, 2> parts{{{const_cast<std::uint8_t*>(prefix.data()), prefix.size()},
-                                           {const_cast<std::uint8_t*>(payloads[0].data()), payloads[0].size()}}};
-    int is_accepted = 1;
-    // The last packet takes ngtcp2's own path, which adds acknowledgements and keeps measuring the round trip.
-    ngtcp2_ssize result = payloads.size() == 1
-                              ? 0
-                              : write_untracked_datagram(self.connection_, path.get_path(), buffer + batch_size,
-                                                         kMaxPacketSize, number_size, parts.data(), parts.size());
-    if (result == 0) {
-      result =
-          ngtcp2_conn_writev_datagram(self.connection_, path.get_path(), nullptr, buffer + batch_size, kMaxPacketSize,
-                                      &is_accepted, 0, 0, parts.data(), parts.size(), to_timestamp(now));
-    }
-    if (result < 0) return self.handle_error(now, static_cast<int>(result));
-    if (result == 0) break;
-    if (is_accepted != 0) payloads = payloads.subspan(1);
-    const auto size = static_cast<std::size_t>(result);
-    if (batch_size > 0 && (size > segment_size || batch_size % segment_size != 0 || path.get_peer() != destination ||
-                           batch_size + size > std::min(kMaxBatchSize, segment_size * kMaxBatchPacketCount))) {
-      self.observer_.send_packets(now, destination, {buffer, batch_size}, segment_size, true);
-      std::memmove(buffer, buffer + std::exchange(batch_size, 0), size);
-    }
-    if (batch_size == 0) {
-      segment_size = size;
-      destination = path.get_peer();
-    }
-    batch_size += size;
+  if (is_closed_ || needs_flush_) return kDistantPast;
+  TimePoint timeout = std::min({get_idle_deadline(), previous_key_deadline_, path_.get_next_timeout(),
+                                application_.received_packets.get_ack_deadline()});
+  if (!handshake_) return std::min(timeout, application_.reliable_frames.get_next_timeout(get_probe_timeout()));
+  for (const EncryptionLevel level : kEncryptionLevels) {
+    if (const PacketSpace* space = handshake_->find_space(level))
+      timeout = std::min(timeout, space->reliable_frames.get_next_timeout(rtt_.get_probe_timeout()));
   }
-  if (batch_size > 0) self.observer_.send_packets(now, destination, {buffer, batch_size}, segment_size, true);
+  return timeout;
 }
-
-void QuicConnection::limit_coalescing() { implementation_->limits_coalescing_ = true; }
-
-void QuicConnection::close_connection(TimePoint now, Http3Error reason) {
-  ngtcp2_ccerr error{};
-  ngtcp2_ccerr_set_application_error(&error, static_cast<std::uint64_t>(reason), nullptr, 0);
-  implementation_->send_close(now, error);
-}
-
-bool QuicConnection::is_closed() const { return implementation_->is_closed_; }
-
-bool QuicConnection::needs_retry() const { return implementation_->needs_retry_; }
-
-std::size_t QuicConnection::get_memory_size() const { return implementation_->memory_size_; }
 
 }  // namespace braidcast

@@ -1,62 +1,109 @@
-// One QUIC connection with the DATAGRAM extension of RFC 9221, on ngtcp2. It performs no I/O and reads no clock.
+// A server's QUIC version 1 connection with the DATAGRAM extension of RFC 9221. It performs no I/O and reads no clock.
+// journal/quic-data-path.md says why it is not a library's.
 #pragma once
 
-#include "common/endpoint.h"
-#include "webtransport/http3_acceptor.h"
-#include "webtransport/quic_packets.h"
-#include "webtransport/tls_context.h"
+#include "webtransport/connection_ids.h"
+#include "webtransport/peer_path.h"
+#include "webtransport/quic_streams.h"
+#include "webtransport/tls_handshake.h"
 
 namespace braidcast {
 
-class QuicObserver {
- public:
-  virtual ~QuicObserver() = default;
-
-  // These four run inside ngtcp2. They may only open and write streams. A reset stream also ends with `is_last`.
-  virtual void handle_application_keys() = 0;
-  virtual void handle_stream_data(std::int64_t stream_id, ByteView bytes, bool is_last) = 0;
-  virtual void handle_connection_id(QuicConnectionId id, bool is_added) = 0;
-  // The peer has proven that it receives at a new address.
-  virtual void handle_migration(const Endpoint& /*peer*/) {}
-
-  virtual void handle_datagram(ByteView payload) = 0;
-  // UDP payloads of `segment_size` bytes each, of which the last may be shorter. They fit one UDP_SEGMENT message.
-  // Without `has_datagrams`, they carry only QUIC's own frames.
-  virtual void send_packets(TimePoint now, const Endpoint& destination, ByteView packets, std::size_t segment_size,
-                            bool has_datagrams) = 0;
-};
-
 class QuicConnection {
  public:
-  // A server passes the client's first packet as `initial`, and then also to receive_packet. A client passes null.
+  // The client's first packet, `initial`, must then also be passed to receive_packet. `reset_secret` must outlive it.
   QuicConnection(TimePoint now, const TlsContext& tls, const Secret& reset_secret, const Endpoint& peer,
-                 const InitialPacket* initial, QuicObserver& observer);
-  ~QuicConnection();
+                 const InitialPacket& initial, QuicObserver& observer);
+  QuicConnection(const QuicConnection&) = delete;
+  QuicConnection& operator=(const QuicConnection&) = delete;
 
-  // Replies are sent by the next call of process_timeouts or send_datagrams.
-  void receive_packet(TimePoint now, const Endpoint& source, ByteView packet);
+  // `datagram` is a UDP payload. Most replies are sent by the next call of process_timeouts or send_datagrams.
+  void receive_packet(TimePoint now, const Endpoint& source, ByteView datagram);
+  // Prefetches what receive_packet needs for a short packet.
+  void prefetch_receive_state() const;
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
 
   // Returns std::nullopt if the peer allows no further stream.
-  std::optional<std::int64_t> open_stream(bool is_bidirectional);
-  void write_stream(StreamData data);
+  std::optional<std::int64_t> open_unidirectional_stream() { return streams_.open_unidirectional_stream(); }
+  // Only the observer may call it, while a packet is being received.
+  void write_stream(const StreamData& data);
   // Sends `prefix` and one of `payloads` in each packet, at once. What cannot be sent is lost, as on a network.
   void send_datagrams(TimePoint now, ByteView prefix, std::span<const ByteView> payloads);
   // Firefox keeps only 10 datagrams of one read, and UDP_GRO makes a whole burst one read on a fast link. From now on
   // every tenth packet is a byte shorter, which ends the coalescing, at the price of a message per ten packets.
-  void limit_coalescing();
+  void limit_coalescing() { limits_coalescing_ = true; }
 
   void close_connection(TimePoint now, Http3Error reason);
-  [[nodiscard]] bool is_closed() const;
-  // It has closed because its first packet did not begin the ClientHello, and the server must send a Retry.
-  [[nodiscard]] bool needs_retry() const;
-  // The bytes that ngtcp2 has allocated for it. The peer's frames can raise that without a limit.
-  [[nodiscard]] std::size_t get_memory_size() const;
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  // The state that is freed when the handshake is complete.
+  struct Handshake : TlsHandshake {
+    using TlsHandshake::TlsHandshake;
+
+    std::vector<Bytes> early_packets;  // 1-RTT packets that have overtaken the client's Finished.
+  };
+
+  // An authentic packet, and what its frames have asked for.
+  struct ReceivedPacket {
+    TimePoint time;
+    EncryptionLevel level;
+    PacketSpace& space;
+    QuicConnectionId destination_id;
+    bool is_probing = true;  // RFC 9000, Section 9.1.
+    absl::InlinedVector<ByteView, 4> datagrams;
+    absl::InlinedVector<ByteView, 4> challenges;
+  };
+
+  // quic_connection.cpp
+  [[nodiscard]] PacketSpace* find_space(EncryptionLevel level);
+  [[nodiscard]] Duration get_probe_timeout() const { return rtt_.get_probe_timeout() + peer_.max_ack_delay; }
+  [[nodiscard]] TimePoint get_idle_deadline() const;
+  void receive_protected_packet(TimePoint now, const Endpoint& source, EncryptionLevel level, ByteView bytes,
+                                std::size_t number_offset);
+  QuicError receive_frames(ReceivedPacket& packet, ByteView frames);
+  QuicError receive_frame(ReceivedPacket& packet, const QuicFrame& frame);
+  QuicError receive_ack(ReceivedPacket& packet, const AckFrame& frame);
+  QuicError receive_crypto_data(const ReceivedPacket& packet, const CryptoFrame& frame);
+  QuicError receive_stream_data(const StreamFrame& frame);
+  void change_path(const ReceivedPacket& packet, const Endpoint& source);
+  void answer_challenges(const ReceivedPacket& packet, const Endpoint& source, std::size_t packet_size);
+  void finish_handshake(TimePoint now);
+
+  // quic_connection_output.cpp
+  [[nodiscard]] std::size_t get_packet_overhead(EncryptionLevel level, ByteView peer_id) const;
+  // Returns the size of the protected packet.
+  std::size_t write_packet(EncryptionLevel level, ByteView peer_id, ByteView frames, std::uint8_t* output);
+  void send_packets(TimePoint now, const Endpoint& destination, ByteView packets, std::size_t segment_size,
+                    bool has_datagrams);
+  // Sends one UDP payload of the ACK frames that are due and the unsent reliable frames. Returns whether there was any.
+  bool send_frames(TimePoint now);
+  // Pads `frames` to the minimum MTU, if `max_size` allows that.
+  void send_path_frames(TimePoint now, const Endpoint& destination, ByteView peer_id, Bytes frames,
+                        std::size_t max_size);
+  void request_ack_frequency();
+  // Updates the key when that is due. Returns whether the connection is open and may send `packet_count` packets.
+  bool reserve_key_uses(TimePoint now, std::size_t packet_count);
+  void send_close(TimePoint now, QuicError error, Http3Error application_error = {});
+
+  QuicObserver& observer_;
+  std::unique_ptr<Handshake> handshake_;
+  TimePoint idle_start_time_;
+  TimePoint previous_key_deadline_ = kNever;
+  QuicConnectionId current_local_id_{};  // To which the peer sends on the current path.
+  bool is_closed_ = false;
+  bool needs_flush_ = false;
+  bool is_stream_blocked_ = false;
+  bool limits_coalescing_ = false;
+  bool has_sent_since_receipt_ = false;
+  PeerPath path_;
+  QuicRttEstimator rtt_;
+  PeerParameters peer_;
+  PacketSpace application_;
+  PeerConnectionIds peer_ids_;
+  LocalConnectionIds local_ids_;
+  QuicStreams streams_{application_.reliable_frames};
 };
 
 }  // namespace braidcast

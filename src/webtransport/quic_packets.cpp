@@ -19,19 +19,32 @@ Bytes copy_id(const ngtcp2_cid& id) { return {id.data, id.data + id.datalen}; }
 
 }  // namespace
 
+std::optional<LongHeader> parse_long_header(ByteView datagram) {
+  ngtcp2_pkt_hd header{};
+  const ngtcp2_ssize size = ngtcp2_pkt_decode_hd_long(&header, datagram.data(), datagram.size());
+  if (size < 0 || header.version != kQuicVersion || header.type == NGTCP2_PKT_RETRY ||
+      (header.flags & NGTCP2_PKT_FLAG_FIXED_BIT_CLEAR) != 0 || header.len > datagram.size() - size) {
+    return std::nullopt;
+  }
+  LongHeader result{.number_offset = static_cast<std::size_t>(size), .packet_size = size + header.len};
+  if (header.type == NGTCP2_PKT_INITIAL) result.level = EncryptionLevel::kInitial;
+  if (header.type == NGTCP2_PKT_HANDSHAKE) result.level = EncryptionLevel::kHandshake;
+  return result;
+}
+
 std::optional<QuicConnectionId> parse_destination_id(ByteView packet) {
-  ngtcp2_version_cid header{};
   QuicConnectionId id;
-  if (ngtcp2_pkt_decode_version_cid(&header, packet.data(), packet.size(), id.size()) != 0) return std::nullopt;
-  if (header.dcidlen < id.size()) return std::nullopt;
-  std::copy_n(header.dcid, id.size(), id.begin());
+  const std::size_t offset = has_long_header(packet) ? kQuicLongHeaderIdOffset : kQuicShortHeaderIdOffset;
+  if (packet.size() < offset + id.size() || (has_long_header(packet) && packet[offset - 1] < id.size()))
+    return std::nullopt;
+  std::copy_n(&packet[offset], id.size(), id.begin());
   return id;
 }
 
 std::optional<InitialPacket> parse_initial_packet(TimePoint now, const Secret& token_secret, const Endpoint& source,
                                                   ByteView packet) {
   ngtcp2_pkt_hd header{};
-  if (ngtcp2_accept(&header, packet.data(), packet.size()) != 0) return std::nullopt;
+  if (ngtcp2_accept(&header, packet.data(), packet.size()) != 0 || header.version != kQuicVersion) return std::nullopt;
   InitialPacket initial{header.version, copy_id(header.scid), copy_id(header.dcid)};
   const sockaddr_in6 address = to_ngtcp2_address(source);
   ngtcp2_cid original_id{};

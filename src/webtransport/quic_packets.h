@@ -12,6 +12,9 @@ namespace braidcast {
 // first byte, which selects the thread.
 using QuicConnectionId = ByteArray<8>;
 
+inline constexpr std::uint32_t kQuicVersion = 1;
+inline constexpr std::size_t kMinInitialDatagramSize = 1200;  // RFC 9000, Section 14.1.
+
 // The first byte of a Braidcast message is below QUIC's fixed bit, so both share a port.
 inline bool is_quic_packet(ByteView packet) { return !packet.empty() && packet[0] >= kMinQuicShortHeaderByte; }
 inline bool has_long_header(ByteView packet) { return packet[0] >= kMinQuicLongHeaderByte; }
@@ -25,6 +28,19 @@ struct InitialPacket {
   Bytes original_destination_id;  // From a valid Retry token, which proves the source address. Otherwise empty.
 };
 
+enum class EncryptionLevel : std::uint8_t { kInitial, kHandshake, kApplication };
+inline constexpr std::array kEncryptionLevels{EncryptionLevel::kInitial, EncryptionLevel::kHandshake,
+                                              EncryptionLevel::kApplication};
+
+// The unprotected fields of a packet with a long header.
+struct LongHeader {
+  std::optional<EncryptionLevel> level;  // 0-RTT has none, because a server never accepts it.
+  std::size_t number_offset = 0;
+  std::size_t packet_size = 0;
+};
+
+// Reads the first of the packets in `datagram`.
+std::optional<LongHeader> parse_long_header(ByteView datagram);
 std::optional<QuicConnectionId> parse_destination_id(ByteView packet);
 std::optional<InitialPacket> parse_initial_packet(TimePoint now, const Secret& token_secret, const Endpoint& source,
                                                   ByteView packet);

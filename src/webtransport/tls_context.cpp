@@ -67,9 +67,7 @@ std::shared_ptr<gnutls_session_int> TlsContext::make_session(const ClientHelloOp
   auto session = make_gnutls_handle(gnutls_init, gnutls_deinit,
                                     (is_server_ ? GNUTLS_SERVER : GNUTLS_CLIENT) | GNUTLS_NO_END_OF_EARLY_DATA);
   check_gnutls_status(gnutls_priority_set(session.get(), priorities_.get()));
-  if (is_server_) {
-    check_gnutls_status(ngtcp2_crypto_gnutls_configure_server_session(session.get()));
-  } else {
+  if (!is_server_) {
     const auto owner = std::make_shared<std::pair<ClientHelloOptions, decltype(session)>>(options, session);
     gnutls_db_set_ptr(session.get(), &owner->first);  // A client has no session database.
     configure_client_session(session.get());

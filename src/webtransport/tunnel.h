@@ -9,10 +9,19 @@
 
 namespace braidcast {
 
+// The limit of one UDP_SEGMENT message. With its headers it must stay below 64 kB, or the kernel segments it in
+// software. The longest burst fits if the peer's connection ID is empty, as Chromium's is.
+inline constexpr std::size_t kMaxSegmentedSize = 65'468;
+
 class TunnelOutput {
  public:
   virtual ~TunnelOutput() = default;
 
+  // Returns kMaxSegmentedSize bytes in which to build the argument of the next send_segments.
+  virtual std::uint8_t* get_send_buffer() {
+    thread_local Bytes buffer(kMaxSegmentedSize);
+    return buffer.data();
+  }
   // Sends UDP payloads of `segment_size` bytes each, of which the last may be shorter.
   virtual void send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size) = 0;
   // Passes a datagram from a session to the node, which may call send_burst in return.

@@ -17,9 +17,6 @@ constexpr std::size_t kMaxUnvalidatedCount = 128;
 constexpr Duration kHandshakeInterval = 2s;
 constexpr int kMaxHandshakeBurstCount = 8;
 constexpr DataSize kMaxHandshakeSize{8000};
-// A session takes about 27 kB after its handshake, and 80 kB while it carries a stream at 10% loss.
-constexpr std::size_t kMaxUnauthenticatedMemorySize = 128'000;
-constexpr std::size_t kMaxMemorySize = 2'000'000;
 constexpr std::size_t kAddressBucketCount = 16'384;
 // Bounds a call to about 1 ms, so that the node's own timeouts are not delayed.
 constexpr int kMaxTimeoutCount = 256;
@@ -54,7 +51,7 @@ class WebTransportServer::Session : private QuicObserver {
         validated_peer_(peer),
         expiry_time_(now + kAuthenticationTimeout),
         traffic_class_(traffic_class),
-        connection_(now, server.get_tls_context(), server.reset_secret_, peer, &initial, *this) {
+        connection_(now, server.get_tls_context(), server.reset_secret_, peer, initial, *this) {
     Session::handle_connection_id(initial_id, true);
     ++server_.unauthenticated_count_;
     permit_eviction(now);
@@ -75,8 +72,6 @@ class WebTransportServer::Session : private QuicObserver {
     arrival_time_ = packet.arrival_time;
     connection_.receive_packet(now, packet.source, packet.payload);
     if (const auto reason = http3_.get_close_reason()) connection_.close_connection(now, *reason);
-    if (connection_.get_memory_size() > (is_authenticated() ? kMaxMemorySize : kMaxUnauthenticatedMemorySize))
-      connection_.close_connection(now, Http3Error::kExcessiveLoad);
     update_timeout(now);
   }
 
@@ -102,6 +97,7 @@ class WebTransportServer::Session : private QuicObserver {
   bool process_timeouts(TimePoint now) {
     if (now >= expiry_time_) close_session(now);
     connection_.process_timeouts(now);
+    scheduled_time_ = kNever;
     update_timeout(now + 1ms);
     return !connection_.is_closed();
   }
@@ -110,7 +106,6 @@ class WebTransportServer::Session : private QuicObserver {
     connection_.close_connection(now, Http3Error::kNoError);
     update_timeout(now);
   }
-  [[nodiscard]] bool needs_retry() const { return connection_.needs_retry(); }
 
   // The seeder then moves the viewer's connection with a Challenge, as it does over UDP.
   void release_former_address(TimePoint now) {
@@ -133,13 +128,16 @@ class WebTransportServer::Session : private QuicObserver {
     if (const auto entry = std::exchange(eviction_entry_, {})) server_.eviction_order_.remove_session(*entry);
   }
 
+  // Each packet postpones the idle timeout. An early call of process_timeouts costs less than moving it in the heap.
   void update_timeout(TimePoint earliest_time) {
-    server_.timeouts_.set_time(index_, std::max(earliest_time, std::min(expiry_time_, connection_.get_next_timeout())));
+    const TimePoint time = std::max(earliest_time, std::min(expiry_time_, connection_.get_next_timeout()));
+    if (time < scheduled_time_) server_.timeouts_.set_time(index_, scheduled_time_ = time);
   }
 
   // SETTINGS leave with the server's first flight, which saves a round trip.
   void handle_application_keys() override {
-    if (const auto id = connection_.open_stream(false)) connection_.write_stream({*id, encode_control_stream()});
+    if (const auto id = connection_.open_unidirectional_stream())
+      connection_.write_stream({*id, encode_control_stream()});
   }
 
   void handle_stream_data(std::int64_t stream_id, ByteView bytes, bool is_last) override {
@@ -168,6 +166,8 @@ class WebTransportServer::Session : private QuicObserver {
     server_.output_.deliver_datagram({.source = peer_, .payload = *payload, .arrival_time = arrival_time_});
   }
 
+  std::uint8_t* get_send_buffer() override { return server_.output_.get_send_buffer(); }
+
   void send_packets(TimePoint now, const Endpoint& destination, ByteView packets, std::size_t segment_size,
                     bool has_datagrams) override {
     const DataSize size = compute_ip_size(destination, packets.size(), segment_size);
@@ -191,6 +191,7 @@ class WebTransportServer::Session : private QuicObserver {
   Endpoint peer_;            // By which the seeder knows it.
   Endpoint validated_peer_;  // At which it receives.
   TimePoint expiry_time_;
+  TimePoint scheduled_time_ = kNever;
   TimePoint receive_time_;
   TimePoint arrival_time_ = kNever;  // Both of the packet that is being received.
   DataSize burst_size_;              // Of the burst that is being sent.
@@ -252,8 +253,6 @@ void WebTransportServer::accept_connection(TimePoint now, const Datagram& packet
   free_indexes_.pop_back();
   sessions_[index] = std::make_unique<Session>(now, *this, index, packet.source, *initial, id, traffic_class);
   sessions_[index]->receive_packet(now, packet);
-  if (sessions_[index]->needs_retry())
-    send_stateless_reply(now, packet.source, encode_retry(now, token_secret_, packet.source, *initial), traffic_class);
 }
 
 TrafficClass WebTransportServer::classify_handshake(TimePoint now, std::uint32_t address_tag) {

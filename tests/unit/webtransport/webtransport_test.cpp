@@ -165,7 +165,6 @@ TEST_F(WebTransportTest, BurstIsOneMessageAndEveryByteCountsAgainstTheCap) {
   EXPECT_EQ(charged_size, server_host.sent_size);
 }
 
-// Guards ngtcp2_internals.c: ngtcp2's own controller passes few of the single datagrams.
 TEST_F(WebTransportTest, LossDoesNotLimitTheRate) {
   const Client& client = connect_client();
   loss = 0.1;
