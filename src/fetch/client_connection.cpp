@@ -7,10 +7,20 @@ ClientConnection::ClientConnection(const ConnectionOffer& offer, const Credentia
       claims_(credential.claims),
       key_(derive_connection_key(credential, offer.nonce, offer.connection_id)) {}
 
+void ClientConnection::rebind_connection(const Credential& credential) {
+  key_.stream = credential.stream;
+  rebinding_ = {compute_rebinding_proof(credential, offer_.connection_id), credential.claims};
+  rebinding_sequence_ = UINT32_MAX;
+}
+
 void ClientConnection::send_request(TimePoint now, Request& request, NodeOutput& output) {
   request.connection_id = offer_.connection_id;
   request.sequence = ++request_sequence_;
   if (!is_open()) request.opening = ConnectionOpening{offer_.nonce, claims_};
+  if (is_open() && rebinding_) {
+    request.rebinding = rebinding_;
+    rebinding_sequence_ = std::min(rebinding_sequence_, request_sequence_);
+  }
   request.address_token = address_token_;
   request.report.played_count = played_count_ += request.report.played_count;
   request.report.skipped_count = skipped_count_ += request.report.skipped_count;
@@ -26,7 +36,9 @@ void ClientConnection::send_corruption_report(const Endpoint& seeder, NodeOutput
 }
 
 std::optional<Status> ClientConnection::decode_status(ByteView payload) const {
-  return verify_mac(payload, key_) ? decode_message<Status>(payload) : std::nullopt;
+  std::optional<Status> status = verify_mac(payload, key_) ? decode_message<Status>(payload) : std::nullopt;
+  if (status && status->request_sequence < min_answered_sequence_) status.reset();
+  return status;
 }
 
 std::optional<Status> ClientConnection::accept_status(ByteView payload) {
@@ -36,6 +48,7 @@ std::optional<Status> ClientConnection::accept_status(ByteView payload) {
   }
   status_sequence_ = status->sequence;
   if (status->request_sequence >= challenge_sequence_) address_token_.reset();
+  if (status->request_sequence >= rebinding_sequence_) rebinding_.reset();
   return status;
 }
 

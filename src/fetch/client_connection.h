@@ -9,6 +9,11 @@ class ClientConnection {
  public:
   ClientConnection(const ConnectionOffer& offer, const Credential& credential);
 
+  // Moves the connection to the token of `credential` and, which requires that it is open, to its stream.
+  void rebind_connection(const Credential& credential);
+  // Ignores the Statuses that answer the requests so far. They presume what the client knew of its stream then.
+  void discard_pending_statuses() { min_answered_sequence_ = get_next_sequence(); }
+
   // Completes the connection fields of `request` and sends it under a new sequence number.
   void send_request(TimePoint now, Request& request, NodeOutput& output);
   void send_corruption_report(const Endpoint& seeder, NodeOutput& output) const;
@@ -39,6 +44,9 @@ class ClientConnection {
   std::uint32_t status_sequence_ = 0;
   std::optional<std::uint64_t> address_token_;
   std::uint32_t challenge_sequence_ = 0;  // The first request that answers the Challenge.
+  std::optional<ConnectionRebinding> rebinding_;
+  std::uint32_t rebinding_sequence_ = 0;  // The first request that carries it.
+  std::uint32_t min_answered_sequence_ = 0;
   std::uint8_t played_count_ = 0;
   std::uint8_t skipped_count_ = 0;
   std::array<TimePoint, kRequestTimeCount> request_times_{};

@@ -19,6 +19,10 @@ class EpochGate {
   void classify_sender(TimePoint now, Path& path, Paths& paths);
   // Whether a seeder of `epoch` will not get the segments that the viewer fetches.
   [[nodiscard]] bool is_other_side(SegmentNumber epoch) const;
+  void reset_state() {
+    higher_epoch_time_ = kNever;
+    remaining_senders_.reset();
+  }
 
  private:
   [[nodiscard]] bool should_keep_epoch(TimePoint now, const SegmentDescriptor& higher_record, bool is_outdated) const;

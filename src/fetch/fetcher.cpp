@@ -86,6 +86,26 @@ void Fetcher::send_probe(TimePoint now, const Endpoint& endpoint, int member_cou
   handshaker_.send_hello(now, endpoint, member_count, is_playing(), probe_cycle_size);
 }
 
+void Fetcher::renew_token(TimePoint now, const Credential& credential) {
+  credential_ = credential;
+  handshaker_.set_credential(credential);
+  for (auto& path : state_.paths) path->renew_token(credential);
+  schedule_timeout(now);
+}
+
+void Fetcher::replace_subscription(TimePoint now, const Credential& credential, const Verifier& verifier) {
+  for (auto& path : state_.paths) {
+    BRAIDCAST_ASSERT(path->get_jobs().empty());
+    // The sender may not know such a connection yet, so it cannot be rebound.
+    if (path->has_connection() && !path->is_open()) former_senders_.add_sender(now, *path);
+    path->suspend_connection();
+  }
+  state_.subscription = {};
+  verifier_ = verifier;
+  renew_token(now, credential);
+  update_senders();
+}
+
 const Download* Fetcher::find_segment(SegmentNumber segment) const {
   return find_download(state_.subscription.downloads, segment);
 }

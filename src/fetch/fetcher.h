@@ -62,6 +62,9 @@ class Fetcher {
     handshaker_.send_epoch_report(endpoint, epoch_report);
   }
 
+  // Moves the connections to another token. `credential` is for the same stream.
+  void renew_token(TimePoint now, const Credential& credential);
+
   // Fetches the parts and the commit of `segment`, which need not exist yet. Earlier deadlines are served first. For a
   // present segment, updates the deadline.
   virtual void add_segment(TimePoint now, SegmentNumber segment, TimePoint deadline);
@@ -109,6 +112,8 @@ class Fetcher {
   // Whether a seeder of `epoch` will not get the segments that the client fetches.
   [[nodiscard]] virtual bool is_other_side(SegmentNumber /*epoch*/) const { return false; }
 
+  // Discards the subscription, which must have no jobs, and moves the paths to the stream of `credential`.
+  void replace_subscription(TimePoint now, const Credential& credential, const Verifier& verifier);
   void schedule_timeout(TimePoint time) { next_timeout_ = std::min(next_timeout_, time); }
   void send_message(TimePoint now, Path& path, const ClientState& state) {
     path.send_message(now, state, handshaker_, output_);

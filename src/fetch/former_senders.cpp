@@ -17,7 +17,7 @@ constexpr Duration kCloseInterval = 250ms;
 bool needs_close(const Path& path) {
   const bool is_refused =
       path.get_grant().get_committed_rate() == DataRate{} && (path.get_grant().was_granted() || !path.is_open());
-  return path.has_connection() && !(is_refused && path.get_status().load.is_cpu_limited);
+  return path.get_latest_connection() && !(is_refused && path.get_status().load.is_cpu_limited);
 }
 
 }  // namespace
@@ -27,7 +27,7 @@ void FormerSenders::add_sender(TimePoint now, const Path& path, ClientReport rep
   insert_sender({.endpoint = path.get_endpoint(),
                  .process_id = path.get_process_id(),
                  .budget = path.get_budget(),
-                 .connection = path.get_connection(),
+                 .connection = path.get_latest_connection(),
                  .removal_time = now,
                  .close_time = needs_close(path) ? now : kNever,
                  .is_silent = path.get_unanswered_time() != kNever && !path.get_status().load.is_cpu_limited,

@@ -21,6 +21,11 @@ Handshaker::Handshaker(const Credential& credential, const Secret& entropy, Node
       nonce_key_(derive_mac_key(entropy, "hello nonce")),
       output_(output) {}
 
+void Handshaker::set_credential(const Credential& credential) {
+  claims_ = credential.claims;
+  handshake_key_ = derive_handshake_key(credential);
+}
+
 std::uint64_t Handshaker::compute_nonce(const Endpoint& endpoint, std::int64_t tick) const {
   ByteArray<sizeof(endpoint) + sizeof(tick)> input{};
   std::memcpy(input.data(), &endpoint, sizeof(endpoint));
@@ -50,6 +55,15 @@ void Handshaker::send_hello(TimePoint now, const Endpoint& endpoint, int member_
                     .is_waiting = has_waited_ && !is_playing,
                     .refusal_token = compute_refusal_token(endpoint),
                     .probe_cycle_size = probe_cycle_size};
+  MessageBuffer buffer;
+  output_.send_message(endpoint, encode_message(hello, handshake_key_, buffer));
+}
+
+void Handshaker::send_stream_list_query(TimePoint now, const Endpoint& endpoint, const std::string& cursor) const {
+  const Hello hello{.nonce = compute_nonce(endpoint, now.time_since_epoch().count() >> kTickLog2),
+                    .claims = claims_,
+                    .refusal_token = compute_refusal_token(endpoint),
+                    .stream_list_cursor = cursor};
   MessageBuffer buffer;
   output_.send_message(endpoint, encode_message(hello, handshake_key_, buffer));
 }

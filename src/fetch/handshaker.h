@@ -30,8 +30,11 @@ class Handshaker {
  public:
   Handshaker(const Credential& credential, const Secret& entropy, NodeOutput& output);
 
+  void set_credential(const Credential& credential);
+
   void send_hello(TimePoint now, const Endpoint& endpoint, int member_count, bool is_playing,
                   std::uint16_t probe_cycle_size = 0) const;
+  void send_stream_list_query(TimePoint now, const Endpoint& endpoint, const std::string& cursor) const;
   // Sets the claims of `epoch_report`.
   void send_epoch_report(const Endpoint& endpoint, EpochReport epoch_report) const;
   [[nodiscard]] std::optional<ConnectionOffer> accept_welcome(TimePoint now, const Datagram& datagram,

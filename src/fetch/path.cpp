@@ -88,15 +88,36 @@ PendingJob* Path::record_packet(TimePoint now, const PacketHeader& header) {
   return job;
 }
 
+void Path::suspend_connection() {
+  if (is_open()) suspended_connection_ = connection_;
+  connection_.reset();
+  status_ = {.request_sequence = status_.request_sequence, .load = status_.load};
+  is_lagging_ = has_announcements_ = false;
+  if (!is_suspected()) liveness_.restart_timer(kNever);
+  liveness_.schedule_poll();
+}
+
+void Path::renew_token(const Credential& credential) {
+  if (connection_) connection_->rebind_connection(credential);
+  liveness_.schedule_poll();
+}
+
 void Path::open_connection(TimePoint now, const ConnectionOffer& offer, const Credential& credential) {
-  connection_.emplace(offer, credential);
+  connection_ = std::exchange(suspended_connection_, std::nullopt);
+  if (connection_ && offer.process_id == process_id_ &&
+      now - liveness_.get_acknowledged_request_time() < kConnectionIdleTimeout) {
+    connection_->rebind_connection(credential);
+    connection_->discard_pending_statuses();
+  } else {
+    connection_.emplace(offer, credential);
+    grant_.reset_rates(offer.available_rate);
+    jobs_.reset_ids();
+  }
   if (std::exchange(process_id_, offer.process_id) != offer.process_id) estimates_.clear_delays();
   estimates_.add_rtt(offer.rtt);
   upload_cap_ = offer.upload_cap;
-  grant_.reset_rates(offer.available_rate);
   status_.holdings.reset();
   status_.load = offer.load;
-  jobs_.reset_ids();
   // A sender that welcomes and then resets every connection must not count as answering.
   if (!has_failed_opening_) liveness_.record_receipt(now);
   request_copy_count_ = offer.load.is_cpu_limited ? 1 : 2;

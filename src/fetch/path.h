@@ -133,6 +133,14 @@ class Path {
     }
   }
 
+  // For a switch of streams. The path sends Hellos, because only a Welcome has the next stream's certificate.
+  void suspend_connection();
+  // The connection that the sender holds, even if it is suspended.
+  [[nodiscard]] const std::optional<ClientConnection>& get_latest_connection() const {
+    return connection_ ? connection_ : suspended_connection_;
+  }
+  void renew_token(const Credential& credential);
+  // Resumes a suspended connection instead, if the sender still has it.
   void open_connection(TimePoint now, const ConnectionOffer& offer, const Credential& credential);
   // Returns the packet's job, or null if none is waiting for it.
   PendingJob* record_packet(TimePoint now, const PacketHeader& header);
@@ -191,6 +199,7 @@ class Path {
   RequestBudget rate_budget_;  // Those that may be sent, which must be within the request limit.
   Status status_;
   std::optional<ClientConnection> connection_;
+  std::optional<ClientConnection> suspended_connection_;
 };
 
 using Paths = std::vector<std::experimental::propagate_const<std::unique_ptr<Path>>>;

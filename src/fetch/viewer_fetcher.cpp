@@ -59,6 +59,20 @@ ViewerFetcher::ViewerFetcher(const FetcherConfig& config, NodeOutput& output, Fe
       scheduler_(state_, get_job_table(), Random(derive_random_seed(config.entropy, "phase")).draw_fraction()),
       start_monitor_(output) {}
 
+void ViewerFetcher::switch_stream(TimePoint now, const Credential& credential, const Verifier& verifier) {
+  for (auto& path : state_.paths) {
+    const bool has_jobs = !path->get_jobs().empty();
+    get_job_table().release_jobs(*path);
+    if (has_jobs && path->is_open())
+      send_message(now, *path, {.is_playing = is_playing_, .report = make_client_report(*path, state_.senders, {})});
+  }
+  replace_subscription(now, credential, verifier);
+  edge_verifier_ = {};
+  epoch_gate_.reset_state();
+  epoch_time_ = kDistantPast;
+  is_playing_ = false;
+}
+
 void ViewerFetcher::schedule_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time) {
   if (Download* download = find_download(state_.subscription.downloads, segment)) {
     if (download->first_request_time != kNever && download->get_known_time(0) == kNever &&

@@ -15,6 +15,10 @@ class ViewerFetcher final : public Fetcher {
  public:
   ViewerFetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver& observer);
 
+  // Keeps the senders with their grants, budgets and estimates. The viewer counts as new until the grants cover the
+  // stream of `credential`, so a crowd that moves to a higher bitrate displaces nobody.
+  void switch_stream(TimePoint now, const Credential& credential, const Verifier& verifier);
+
   // Like add_segment. The ingest time of the first byte, which may be a prediction, schedules the early fetch.
   void schedule_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time);
   void remove_segment(TimePoint now, SegmentNumber segment) override;

@@ -3,8 +3,10 @@
 
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "protocol/segment.h"
+#include "protocol/stream_list_entry.h"
 
 namespace braidcast {
 
@@ -66,6 +68,17 @@ struct GapEvent {
 // A viewer that outlives its stream has played or reported all of it, and waits for the next.
 struct StreamEndedEvent {};
 
+// Answers Viewer::request_stream_list. If the seeders refuse the token, `error` says why.
+struct StreamListEvent {
+  std::vector<StreamListEntry> streams;  // Ordered by name.
+  std::string error;
+};
+
+// Answers Viewer::renew_token. Unless `error` is empty, the viewer keeps its previous token.
+struct TokenRenewalEvent {
+  std::string error;
+};
+
 // A viewer's set of active senders changed.
 struct SenderEvent {
   Endpoint sender;
@@ -91,6 +104,7 @@ struct FinishedEvent {
 };
 
 using Event = std::variant<PublishedEvent, IngestStartedEvent, StoredEvent, EvictedEvent, PlayedEvent, SkippedEvent,
-                           GapEvent, StreamEndedEvent, SenderEvent, ReassignedEvent, LogEvent, FinishedEvent>;
+                           GapEvent, StreamEndedEvent, StreamListEvent, TokenRenewalEvent, SenderEvent, ReassignedEvent,
+                           LogEvent, FinishedEvent>;
 
 }  // namespace braidcast

@@ -17,6 +17,8 @@ enum class ExtensionType : std::uint8_t {
   kRequiredRate = 6,
   kMediaRate = 8,
   kStreamCertificate = 10,
+  kRebinding = 12,
+  kStreamListCursor = 14,
   kWebSocketUrl = 64,
   kTest = 254,  // No release assigns it a meaning, like the GREASE values of RFC 8701.
 };

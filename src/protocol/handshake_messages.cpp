@@ -16,6 +16,10 @@ constexpr std::size_t kHelloTrailerSize = 2 + 1 + kMacSize;
 // A Welcome's retry delay shares a byte with its flags.
 constexpr int kWelcomeFlagCount = 3;
 constexpr Duration kRetryDelayStep = 250ms;
+// Without the bytes of names.
+constexpr std::size_t kEmptyStreamListSize =
+    kMessageHeaderSize + 8 + 1 + 1 + 1 + kMessageExtensionReserve + 1 + kMacSize;
+constexpr std::size_t kEmptyStreamListEntrySize = 1 + 1 + 4;
 
 std::size_t compute_hello_size(const Hello& hello, StreamNumber stream) {
   const bool needs_certificate = stream != kDefaultStream && hello.claims.role == Claims::Role::kViewer;
@@ -24,7 +28,8 @@ std::size_t compute_hello_size(const Hello& hello, StreamNumber stream) {
       hello.member_count == 0 ? 0 : kMaxMemberRecordSize + (hello.member_count - 1) * kMinMemberRecordSize;
   const std::size_t welcome_size =
       kMaxEmptyWelcomeSize + members_size + (needs_certificate ? kExtensionHeaderSize + kMaxStreamCertificateSize : 0);
-  return (std::min(welcome_size, kPacketSize) + kAmplificationLimit - 1) / kAmplificationLimit;
+  const std::size_t reply_size = hello.stream_list_cursor ? kPacketSize : std::min(welcome_size, kPacketSize);
+  return (reply_size + kAmplificationLimit - 1) / kAmplificationLimit;
 }
 
 }  // namespace
@@ -41,6 +46,9 @@ ByteView encode_message(const Hello& hello, const MessageKey& key, MessageBuffer
   writer.write_u8(pack_flags(hello.is_playing, hello.claims.is_in_session, hello.is_survey, hello.is_waiting));
   writer.write_u16(hello.probe_cycle_size);
   write_padding(writer, compute_hello_size(hello, key.stream) - writer.get_written().size() - kHelloTrailerSize);
+  if (hello.stream_list_cursor)
+    writer.write_extension(ExtensionType::kStreamListCursor,
+                           [&] { writer.write_stream_name(*hello.stream_list_cursor); });
   return finish_message(writer, key);
 }
 
@@ -58,7 +66,11 @@ void read_message(WireReader& reader, Hello& hello) {
   reader.read_flags(hello.is_playing, hello.claims.is_in_session, hello.is_survey, hello.is_waiting);
   hello.probe_cycle_size = reader.read_u16();
   read_padding(reader);
-  reader.skip_extensions();
+  reader.read_extensions([&](ExtensionType type, WireReader& value) {
+    if (type != ExtensionType::kStreamListCursor) return false;
+    hello.stream_list_cursor = value.read_stream_name();
+    return true;
+  });
   reader.skip_mac();
 }
 
@@ -139,6 +151,47 @@ void read_message(WireReader& reader, Welcome& welcome) {
     }
     return true;
   });
+  reader.skip_mac();
+}
+
+ByteView encode_message(const StreamList& list, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(MessageType::kStreamList, key.stream, buffer);
+  writer.write_u64(list.nonce);
+  writer.write_stream_name(list.cursor);
+  writer.write_u8(pack_flags(list.has_more));
+  write_count(writer, "stream count", list.streams.size(), kMaxStreamCount + 1);
+  for (const StreamListEntry& stream : list.streams) {
+    writer.write_stream_name(stream.name);
+    writer.write_u8(pack_flags(stream.is_live));
+    writer.write_rate(stream.media_rate);
+  }
+  return finish_message(writer, key);
+}
+
+void truncate_stream_list(StreamList& list, std::size_t hello_size) {
+  const std::size_t max_size = std::min(kAmplificationLimit * hello_size, kPacketSize);
+  std::size_t size = kEmptyStreamListSize + list.cursor.size();
+  std::size_t count = 0;
+  for (const StreamListEntry& stream : list.streams) {
+    size += kEmptyStreamListEntrySize + stream.name.size();
+    count += size <= max_size ? 1 : 0;
+  }
+  list.has_more = count < list.streams.size();
+  list.streams.resize(count);
+}
+
+void read_message(WireReader& reader, StreamList& list) {
+  read_header(reader, MessageType::kStreamList);
+  list.nonce = reader.read_u64();
+  list.cursor = reader.read_stream_name();
+  reader.read_flags(list.has_more);
+  list.streams.resize(reader.read_bounded(kMaxStreamCount + 1));
+  for (StreamListEntry& stream : list.streams) {
+    stream.name = reader.read_stream_name();
+    reader.read_flags(stream.is_live);
+    stream.media_rate = reader.read_rate();
+  }
+  reader.skip_extensions();
   reader.skip_mac();
 }
 

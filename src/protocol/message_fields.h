@@ -110,6 +110,7 @@ inline ClockReading read_clock(WireReader& reader) { return {reader.read_u64(), 
 
 void read_message(WireReader& reader, Hello& hello);
 void read_message(WireReader& reader, Welcome& welcome);
+void read_message(WireReader& reader, StreamList& list);
 void read_message(WireReader& reader, Refusal& refusal);
 void read_message(WireReader& reader, Request& request);
 void read_message(WireReader& reader, Status& status);

@@ -20,6 +20,7 @@ enum class MessageType : std::uint8_t {
   kChallenge,
   kReset,
   kCorruptionReport,
+  kStreamList,
   kFirstControl = 0x20,
 };
 

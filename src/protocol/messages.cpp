@@ -16,6 +16,12 @@ MessageKey derive_connection_key(const Credential& credential, std::uint64_t non
   return {derive_mac_key(credential.secret, "connection", context), credential.stream};
 }
 
+std::uint64_t compute_rebinding_proof(const Credential& credential, ConnectionId connection_id) {
+  ByteArray<sizeof connection_id> input;
+  WireWriter(input).write_u64(connection_id);
+  return compute_mac(derive_mac_key(credential.secret, "rebinding"), input);
+}
+
 template <typename Message>
 std::optional<Message> decode_message(ByteView payload) {
   std::optional<Message> message(std::in_place);
@@ -27,6 +33,7 @@ std::optional<Message> decode_message(ByteView payload) {
 
 template std::optional<Hello> decode_message(ByteView payload);
 template std::optional<Welcome> decode_message(ByteView payload);
+template std::optional<StreamList> decode_message(ByteView payload);
 template std::optional<Refusal> decode_message(ByteView payload);
 template std::optional<Request> decode_message(ByteView payload);
 template std::optional<Status> decode_message(ByteView payload);

@@ -10,6 +10,7 @@
 #include "protocol/keys.h"
 #include "protocol/records.h"
 #include "protocol/segment_set.h"
+#include "protocol/stream_list_entry.h"
 
 namespace braidcast {
 
@@ -42,6 +43,8 @@ struct Hello {
   std::uint32_t refusal_token = 0;  // Unpredictable. A server of any version repeats it in a Refusal.
   // For monitoring: the candidates that a playing viewer probes in turn, or 0 if this is not such a probe.
   std::uint16_t probe_cycle_size = 0;
+  // Asks for a StreamList from this name on, instead of a Welcome.
+  std::optional<std::string> stream_list_cursor;
 };
 
 // A reading of the clock of the publisher of `epoch`, never earlier than the true value. `epoch` is 0 if unknown.
@@ -94,6 +97,14 @@ struct Welcome {
   std::optional<StreamCertificate> certificate;  // For a viewer of a named stream.
   SiteId site = kDefaultSite;
   PoolTag pool_tag = 0;
+};
+
+// Answers a Hello that has a `stream_list_cursor`. Authenticated with the handshake key.
+struct StreamList {
+  std::uint64_t nonce = 0;
+  std::string cursor;                    // That of the Hello.
+  std::vector<StreamListEntry> streams;  // Ordered by name.
+  bool has_more = false;                 // The last name is the cursor of the next page, which repeats that stream.
 };
 
 // Answers a Hello that the server does not accept. The sender may lack a shared key, so only `nonce` authenticates it,
@@ -174,6 +185,13 @@ struct ConnectionOpening {
   Claims claims;
 };
 
+// Moves an open connection to the stream that the request names, and to the token of `claims`. The connection keeps its
+// key and its grant. Sent until a Status acknowledges it.
+struct ConnectionRebinding {
+  std::uint64_t proof = 0;  // See compute_rebinding_proof.
+  Claims claims;
+};
+
 // What the client observes, for the server's capacity estimate and metrics. Losses are in steps of 1/1000.
 struct ClientReport {
   float path_loss = 0;         // On this path, over about the last second.
@@ -209,6 +227,7 @@ struct Request {
   Duration session_age{};
   Duration viewer_age{};   // The same since the viewer started. Only an opening with a viewer limit carries it.
   DataRate required_rate;  // The part of `desired_rate` for which a full seeder sheds later sessions.
+  std::optional<ConnectionRebinding> rebinding;  // Never together with `opening`.
 };
 
 // What a server holds, newest first. Only clients with the seeder role receive it.
@@ -303,6 +322,8 @@ struct CorruptionReport {
 
 MessageKey derive_handshake_key(const Credential& credential);
 MessageKey derive_connection_key(const Credential& credential, std::uint64_t nonce, ConnectionId connection_id);
+// Shows that the client of that connection has the token of `credential`.
+std::uint64_t compute_rebinding_proof(const Credential& credential, ConnectionId connection_id);
 
 using MessageBuffer = ByteArray<kMaxMessageSize>;
 
@@ -310,6 +331,7 @@ using MessageBuffer = ByteArray<kMaxMessageSize>;
 // round down to whole kbit/s, and numbers saturate. A list that is longer than its limit throws std::length_error.
 ByteView encode_message(const Hello& hello, const MessageKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Welcome& welcome, const MessageKey& key, MessageBuffer& buffer);
+ByteView encode_message(const StreamList& list, const MessageKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Refusal& refusal, MessageBuffer& buffer);
 ByteView encode_message(const Request& request, const MessageKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Status& status, const MessageKey& key, MessageBuffer& buffer);
@@ -321,6 +343,9 @@ ByteView encode_message(const CorruptionReport& report, const MessageKey& key, M
 // `hello_size` bytes. Returns the encoded message, or an empty view if the rest is still too large.
 ByteView encode_welcome_within_limit(Welcome& welcome, std::size_t hello_size, const MessageKey& key,
                                      MessageBuffer& buffer);
+
+// Removes the last streams until `list` may answer a Hello of `hello_size` bytes, and sets `has_more`.
+void truncate_stream_list(StreamList& list, std::size_t hello_size);
 
 // Returns std::nullopt unless `payload` is a well-formed `Message`. Does not check the MAC, because the fields may
 // select the key: call verify_mac before acting on the result.

@@ -79,6 +79,12 @@ ByteView encode_message(const Request& request, const MessageKey& key, MessageBu
   if (has_viewer_age(request)) writer.write_varint(std::min<std::int64_t>(request.viewer_age / 1ms, UINT32_MAX));
   if (request.required_rate >= DataRate::from_kbps(1))
     writer.write_extension(ExtensionType::kRequiredRate, [&] { writer.write_varint_rate(request.required_rate); });
+  if (request.rebinding) {
+    writer.write_extension(ExtensionType::kRebinding, [&] {
+      writer.write_u64(request.rebinding->proof);
+      write_client_claims(writer, request.rebinding->claims);
+    });
+  }
   return finish_message(writer, key);
 }
 
@@ -113,6 +119,11 @@ void read_message(WireReader& reader, Request& request) {
   if (has_opening) request.session_age = std::chrono::milliseconds{reader.read_varint(UINT32_MAX)};
   if (has_viewer_age(request)) request.viewer_age = std::chrono::milliseconds{reader.read_varint(UINT32_MAX)};
   reader.read_extensions([&](ExtensionType type, WireReader& value) {
+    if (type == ExtensionType::kRebinding) {
+      request.rebinding = ConnectionRebinding{value.read_u64(), read_client_claims(value)};
+      value.require_condition(!has_opening);
+      return true;
+    }
     if (type != ExtensionType::kRequiredRate) return false;
     request.required_rate = value.read_varint_rate();
     value.require_condition(request.required_rate > DataRate{});

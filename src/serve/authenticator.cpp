@@ -46,9 +46,22 @@ std::variant<MessageKey, Refusal::Reason> Authenticator::verify_hello(TimePoint 
   if (!verify_mac(datagram.payload, key)) return Refusal::Reason::kWrongCredential;
   if (get_expiry_time(hello.claims) <= now) return Refusal::Reason::kExpiredToken;
   if (hello.claims.role == Claims::Role::kViewer && !config_.accepts_viewers) return Refusal::Reason::kWrongRole;
+  if (hello.stream_list_cursor) {
+    // A stream key derives a seeder's credential with any scopes.
+    if (hello.claims.role != Claims::Role::kViewer) return Refusal::Reason::kWrongRole;
+    return key;
+  }
   if (stream_key == nullptr) return Refusal::Reason::kUnknownStream;
   if (!may_fetch_stream(hello.claims, *stream_key)) return Refusal::Reason::kStreamNotInToken;
   return key;
+}
+
+bool Authenticator::verify_rebinding(TimePoint now, ConnectionId id, const ConnectionRebinding& rebinding,
+                                     const SeederKey& stream_key) const {
+  const Claims& claims = rebinding.claims;
+  return claims.role == Claims::Role::kViewer && get_expiry_time(claims) > now &&
+         may_fetch_stream(claims, stream_key) &&
+         rebinding.proof == compute_rebinding_proof(derive_credential(stream_key, claims), id);
 }
 
 ConnectionId Authenticator::create_connection_id(TimePoint now, const Endpoint& source, const Hello& hello) const {

@@ -24,6 +24,9 @@ class Authenticator {
   [[nodiscard]] std::variant<MessageKey, Refusal::Reason> verify_hello(TimePoint now, const Datagram& datagram,
                                                                        const Hello& hello,
                                                                        const SeederKey* stream_key) const;
+  // Whether `rebinding` proves a viewer's token that has not expired and covers the stream of `stream_key`.
+  [[nodiscard]] bool verify_rebinding(TimePoint now, ConnectionId id, const ConnectionRebinding& rebinding,
+                                      const SeederKey& stream_key) const;
   [[nodiscard]] ConnectionId create_connection_id(TimePoint now, const Endpoint& source, const Hello& hello) const;
 
   // `datagram` is an encoded Request for `id`. Returns the connection key if it may open that connection.

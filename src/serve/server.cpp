@@ -211,7 +211,10 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
     index = open_connection(now, datagram, *request);
   } else {
     const Connection& connection = connections_[entry->second];
-    if (!connection.requests.is_new(request->sequence) || !verify_mac(datagram.payload, connection.key)) return;
+    MessageKey key = connection.key;
+    if (request->rebinding && request->sequence > connection.requests.get_highest())
+      key.stream = peek_stream(datagram.payload).value_or(kDefaultStream);
+    if (!connection.requests.is_new(request->sequence) || !verify_mac(datagram.payload, key)) return;
     // After a pause, the socket holds old requests of clients that have left. They must not renew their grants.
     if (connection.get_expiry_time() > now) index = entry->second;
   }
@@ -231,6 +234,9 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
 
   Connection& connection = connections_[*index];
   if (datagram.source != connection.endpoint && !migrate_connection(now, datagram.source, *request, connection)) return;
+  if (request->rebinding && request->sequence > connection.requests.get_highest() &&
+      !rebind_connection(now, datagram, *request->rebinding, *index))
+    return;
   ++statistics_.request_count;
   connection.count_message(now);
   connection.requests.add_sequence(request->sequence);
@@ -276,20 +282,51 @@ std::optional<std::uint32_t> Server::open_connection(TimePoint now, const Datagr
   connection.key = *key;
   connection.endpoint = datagram.source;
   connection.role = claims.role;
-  connection.viewer_limit = claims.viewer_limit;
-  connection.viewer_id = claims.viewer_id;
-  viewer_reporter_.add_connection(now, claims);
   connection.open_time = now;
-  connection.end_time = authenticator_.get_expiry_time(claims);
-  connection.session = {claims.token_id, std::min(datagram.arrival_time, now) - request.session_age};
+  connection.session.start_time = std::min(datagram.arrival_time, now) - request.session_age;
   connection.viewer_start_time =
       std::min(datagram.arrival_time, now) - std::max(request.viewer_age, request.session_age);
-  if (claims.role == Claims::Role::kViewer) shedding_order_.add_connection(connection.session, index);
+  assign_claims(now, claims, index);
   connection_indexes_.emplace(request.connection_id, index);
   ++(claims.role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count);
   ++statistics_.opened_connection_count;
   opening_time_ = now;
   return index;
+}
+
+void Server::assign_claims(TimePoint now, const Claims& claims, std::uint32_t index) {
+  Connection& connection = connections_[index];
+  connection.viewer_limit = claims.viewer_limit;
+  connection.viewer_id = claims.viewer_id;
+  connection.end_time = authenticator_.get_expiry_time(claims);
+  connection.session.token_id = claims.token_id;
+  viewer_reporter_.add_connection(now, claims);
+  if (claims.role == Claims::Role::kViewer) shedding_order_.add_connection(connection.session, index);
+}
+
+bool Server::rebind_connection(TimePoint now, const Datagram& datagram, const ConnectionRebinding& rebinding,
+                               std::uint32_t index) {
+  Connection& connection = connections_[index];
+  const SeederKey* stream_key = find_stream_key(datagram);
+  if (stream_key == nullptr || connection.role != Claims::Role::kViewer || connection.is_shed ||
+      host_state_.denials.find_reason(rebinding.claims) ||
+      !authenticator_.verify_rebinding(now, connection.id, rebinding, *stream_key)) {
+    close_connection(now, index);
+    return false;
+  }
+  shedding_order_.add_committed_rate(connection.session.token_id, DataRate{} - connection.grant.committed_rate);
+  shedding_order_.remove_connection(connection.session, index);
+  assign_claims(now, rebinding.claims, index);
+  shedding_order_.add_committed_rate(connection.session.token_id, connection.grant.committed_rate);
+
+  connection.needs_status = true;
+  connection.newest_sent_commit = connection.proven_segment = 0;
+  if (stream_key->stream == connection.key.stream) return true;
+  scheduler_.remove_connection(index);
+  connection.jobs.discard_jobs();
+  connection.key.stream = stream_key->stream;
+  connection.stream_index = streams_.find_index(stream_key->stream).value();
+  return true;
 }
 
 bool Server::migrate_connection(TimePoint now, const Endpoint& source, const Request& request, Connection& connection) {

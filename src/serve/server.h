@@ -91,6 +91,11 @@ class Server final : public ContentSink {
   void receive_request(TimePoint now, const Datagram& datagram);
   // Returns the new connection's index.
   std::optional<std::uint32_t> open_connection(TimePoint now, const Datagram& datagram, const Request& request);
+  // Sets the connection's token, and enters it into the shedding order.
+  void assign_claims(TimePoint now, const Claims& claims, std::uint32_t index);
+  // Closes the connection and returns false if the server cannot serve the stream of `datagram` to that token.
+  bool rebind_connection(TimePoint now, const Datagram& datagram, const ConnectionRebinding& rebinding,
+                         std::uint32_t index);
   // Moves the connection to `source`, or sends a Challenge there and returns false.
   bool migrate_connection(TimePoint now, const Endpoint& source, const Request& request, Connection& connection);
   void apply_newest_request(TimePoint now, const Request& request, std::uint32_t index);
@@ -102,6 +107,7 @@ class Server final : public ContentSink {
 
   // These are in server_admission.cpp.
   void receive_hello(TimePoint now, const Datagram& datagram);
+  void send_stream_list(TimePoint now, const Datagram& datagram, const Hello& hello, const MessageKey& key);
   // Returns null if the server lacks the stream that `datagram` names.
   [[nodiscard]] const SeederKey* find_stream_key(const Datagram& datagram) const;
   void refuse_hello(TimePoint now, const Datagram& datagram, const Hello& hello, Refusal::Reason reason);

@@ -107,6 +107,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   const auto denial = host_state_.denials.find_reason(hello->claims);
   if (denial && std::holds_alternative<MessageKey>(result)) result = *denial;
   if (const auto* reason = std::get_if<Refusal::Reason>(&result)) return refuse_hello(now, datagram, *hello, *reason);
+  if (hello->stream_list_cursor) return send_stream_list(now, datagram, *hello, std::get<MessageKey>(result));
 
   const ServerContent& content = *streams_[streams_.find_index(stream).value()].content;
   statistics_.viewer_hello_count += is_viewer ? 1 : 0;
@@ -148,6 +149,15 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   if (!message.empty()) {
     output_.send_handshake_reply(now, datagram.source, message);
   }
+}
+
+void Server::send_stream_list(TimePoint now, const Datagram& datagram, const Hello& hello, const MessageKey& key) {
+  const std::string& cursor = hello.stream_list_cursor.value();
+  StreamList list{.nonce = hello.nonce, .cursor = cursor, .streams = streams_.list_streams(hello.claims, cursor)};
+  truncate_stream_list(list, datagram.payload.size());
+  cpu_.add_setup_work(kWelcomeCost);
+  MessageBuffer buffer;
+  output_.send_handshake_reply(now, datagram.source, encode_message(list, key, buffer));
 }
 
 const SeederKey* Server::find_stream_key(const Datagram& datagram) const {

@@ -52,6 +52,18 @@ class StreamTable {
   [[nodiscard]] bool has_accepting_stream() const {
     return std::ranges::any_of(slots_, [](const auto& each) { return each.content && each.content->is_accepting; });
   }
+  // Those that `claims` cover, ordered by name, from `first_name` on.
+  [[nodiscard]] std::vector<StreamListEntry> list_streams(const Claims& claims, std::string_view first_name) const {
+    std::vector<StreamListEntry> entries;
+    for (const ServedStream& slot : slots_) {
+      if (!slot.content) continue;
+      const std::string_view name = slot.content->key ? slot.content->key->get_stream_name() : "";
+      if (name >= first_name && claims.covers_stream(name))
+        entries.push_back({std::string(name), slot.content->has_open_stream, slot.content->window.get_media_rate()});
+    }
+    std::ranges::sort(entries, {}, &StreamListEntry::name);
+    return entries;
+  }
   ServedStream& operator[](StreamIndex index) { return slots_[index]; }
   const ServedStream& operator[](StreamIndex index) const { return slots_[index]; }
 

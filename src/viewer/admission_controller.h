@@ -18,6 +18,8 @@ class AdmissionController {
   void detect_shedding(TimePoint now);
   // Returns whether the viewer may take senders now.
   bool check_admission(TimePoint now, bool has_playout_begun);
+  // A shortage of grants for the previous stream says nothing about the next.
+  void switch_stream() { shortage_time_ = deficit_time_ = yield_time_ = kNever; }
   void mark_senders_sufficient() { shortage_time_ = kNever; }
   // Asks the senders to shed later sessions, from when this viewer is about to yield until its grants suffice.
   void assign_required_rates(TimePoint now);

@@ -34,7 +34,10 @@ DataRate get_upload_cap(const Candidate& candidate) {
 
 CandidatePool::CandidatePool(const std::vector<Endpoint>& bootstrap_seeders, const Verifier& verifier,
                              std::uint64_t random_seed, bool has_sessions)
-    : verifier_(verifier), random_(random_seed), expiry_random_(~random_seed), has_sessions_(has_sessions) {
+    : verifiers_{{verifier.get_stream(), verifier}},
+      random_(random_seed),
+      expiry_random_(~random_seed),
+      has_sessions_(has_sessions) {
   candidates_.reserve(kMaxCandidateCount);
   set_bootstrap_seeders(bootstrap_seeders);
   if (has_sessions || candidates_.size() > kMaxUnshuffledCount) shuffle_candidates(candidates_);
@@ -90,6 +93,22 @@ Endpoint CandidatePool::get_member_endpoint(const Endpoint& endpoint) {
   return candidate != nullptr ? candidate->record.endpoint : endpoint;
 }
 
+void CandidatePool::switch_stream(const Verifier& verifier) {
+  verifiers_.insert_or_assign(verifier.get_stream(), verifier);
+  invalidate_offers();
+}
+
+bool CandidatePool::verify_member(const MemberRecord& record) const {
+  const auto entry = verifiers_.find(record.stream);
+  return entry != verifiers_.end() && verify_record(record, entry->second);
+}
+
+void CandidatePool::invalidate_offers() {
+  for (auto* candidates : {&candidates_, &unselected_candidates_}) {
+    for (Candidate& candidate : *candidates) candidate.offer.hello_time = kDistantPast;
+  }
+}
+
 Candidate* CandidatePool::find_candidate(const Endpoint& endpoint) {
   std::vector<Candidate>& candidates = get_candidates(endpoint.transport);
   const auto candidate = std::ranges::find(candidates, endpoint, &Candidate::get_endpoint);
@@ -128,11 +147,9 @@ void CandidatePool::update_record(Candidate& candidate, const MemberRecord& reco
   if (candidate.is_bootstrap && candidate.is_verified && candidate.record.upload_cap == DataRate{})
     candidate.record.upload_cap = record.upload_cap;
   // Nor does a bootstrap URL state the address by which corruption reports name its seeder.
-  if (candidate.record.endpoint.is_reliable() && verify_record(record, verifier_))
-    candidate.record.endpoint = record.endpoint;
+  if (candidate.record.endpoint.is_reliable() && verify_member(record)) candidate.record.endpoint = record.endpoint;
   const PoolTag expected_tag = candidate.record.pool_tag != 0 ? candidate.record.pool_tag : pool_tag_.value_or(0);
-  if (record.pool_tag != expected_tag && record.issue_time > candidate.record.issue_time &&
-      verify_record(record, verifier_))
+  if (record.pool_tag != expected_tag && record.issue_time > candidate.record.issue_time && verify_member(record))
     candidate.record = record;
 }
 
@@ -256,7 +273,7 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
     if (candidate == candidates_.rend() || std::get<0>(get_priority(*candidate))) return;
     prefers_refusing = prefers_larger = false;
     // A signature costs as much as 80 packets, so it is verified only before the address is first used.
-    if (!candidate->is_verified && !verify_record(candidate->record, verifier_)) {
+    if (!candidate->is_verified && !verify_member(candidate->record)) {
       candidates_.erase(std::next(candidate).base());
       continue;
     }

@@ -46,6 +46,10 @@ class CandidatePool {
   CandidatePool(const std::vector<Endpoint>& bootstrap_seeders, const Verifier& verifier, std::uint64_t random_seed,
                 bool has_sessions = false);
 
+  // Keeps the candidates, because every seeder holds every stream. `verifier` is for their next records.
+  void switch_stream(const Verifier& verifier);
+  // An offer is for one token, and describes one stream.
+  void invalidate_offers();
   // The previous bootstrap seeders become ordinary candidates.
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
   void set_bootstrap_urls(const std::vector<WebSocketUrl>& urls);
@@ -83,10 +87,11 @@ class CandidatePool {
   void shuffle_candidates(std::vector<Candidate>& candidates);
   void add_member(const MemberRecord& record);
   void add_candidate(const Endpoint& endpoint, const MemberRecord& record, bool is_bootstrap);
+  [[nodiscard]] bool verify_member(const MemberRecord& record) const;
   void update_record(Candidate& candidate, const MemberRecord& record);
   void update_nearest_site(const Candidate& answered_candidate);
 
-  Verifier verifier_;
+  std::map<StreamNumber, Verifier> verifiers_;  // A record may be from before a switch.
   Random random_;
   Random expiry_random_;
   bool has_sessions_;

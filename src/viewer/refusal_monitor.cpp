@@ -55,14 +55,17 @@ void RefusalMonitor::add_refusal(TimePoint now, const Endpoint& source, const Re
   is_final_ |= has_viewer_limit_ && refusal.reason == Refusal::Reason::kViewerLimit;
 }
 
+void RefusalMonitor::clear_refusals() {
+  if (is_final_) return;
+  refusal_time_ = kNever;
+  refusals_.clear();
+  message_.clear();
+}
+
 std::optional<std::string> RefusalMonitor::find_final_refusal(TimePoint now, TimePoint contact_time,
                                                               std::size_t candidate_count) {
   if (is_final_) return message_;
-  if (contact_time > refusal_time_) {
-    refusal_time_ = kNever;
-    refusals_.clear();
-    message_.clear();
-  }
+  if (contact_time > refusal_time_) clear_refusals();
   if (now - refusal_time_ <= kRefusalTimeout) return std::nullopt;
   const bool was_accepted = contact_time != kDistantPast;
   // One seeder's wall clock may be wrong.

@@ -21,6 +21,8 @@ class RefusalMonitor {
   std::optional<std::string> find_final_refusal(TimePoint now, TimePoint contact_time, std::size_t candidate_count);
   // The latest refusal since that contact, or an empty string.
   [[nodiscard]] const std::string& get_message() const { return message_; }
+  [[nodiscard]] std::size_t get_bootstrap_count() const { return bootstrap_count_; }
+  void clear_refusals();
 
  private:
   bool has_viewer_limit_;

@@ -13,6 +13,11 @@ class SenderSelector {
   SenderSelector(const SenderSelector&) = delete;
   SenderSelector& operator=(const SenderSelector&) = delete;
 
+  void switch_stream(TimePoint now, const Verifier& verifier) {
+    senders_.switch_stream(verifier);
+    admission_.switch_stream();
+    next_timeout_ = now;
+  }
   void add_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome);
   // `is_playing` is whether the viewer has played a segment. Until then it yields to others when the pool is full.
   // `has_playout_begun` is whether a segment that it misses counts as skipped.

@@ -45,6 +45,10 @@ class SenderSet {
   // The best candidate that can become a sender now, or null. An avoided one is returned only in a shortage.
   [[nodiscard]] Candidate* find_best_candidate(TimePoint now, const SenderRanking& ranking);
 
+  void switch_stream(const Verifier& verifier) {
+    pool_.switch_stream(verifier);
+    lacked_segment_ = 0;
+  }
   void add_sender(TimePoint now, Candidate& candidate, DataRate share_rate);
   // The sender gets no new jobs, and finishes those that it has.
   void retire_sender(const Path& path, const SenderRanking& ranking);

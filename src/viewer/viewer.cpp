@@ -4,6 +4,8 @@
 
 #include <bit>
 
+#include "common/error.h"
+
 namespace braidcast {
 namespace {
 
@@ -13,8 +15,8 @@ constexpr Duration kContactWarningInterval = 30s;
 // Datagrams that arrived before a suspension have been read by then.
 constexpr Duration kReceiveQueueDuration = 20ms;
 
-Credential make_credential(const ViewerConfig& config) {
-  Credential credential = config.token.credential;
+Credential make_credential(const ViewerConfig& config, const ViewerToken& token) {
+  Credential credential = token.credential;
   credential.claims.viewer_id = static_cast<std::uint32_t>(derive_random_seed(config.entropy, "viewer id"));
   credential.claims.is_in_session = config.has_sessions;
   return credential;
@@ -23,43 +25,135 @@ Credential make_credential(const ViewerConfig& config) {
 }  // namespace
 
 Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
-    : output_(output),
+    : config_(config),
+      output_(output),
+      is_idle_(!config.token.credential.claims.covers_stream(config.token.stream_name)),
       refusals_(config.token.credential.claims,
                 config.bootstrap_addresses.empty()
                     ? std::max(config.bootstrap_seeders.size(), config.websocket_urls.size())
                     : config.bootstrap_addresses.size()),
       stream_verifier_(config.token, config.signature_cache),
-      fetcher_({make_credential(config), stream_verifier_.get_verifier(), config.entropy, config.policy}, output,
-               *this),
+      fetcher_({make_credential(config, config.token), stream_verifier_.get_verifier(), config.entropy, config.policy},
+               output, *this),
       selector_(CandidatePool(config.bootstrap_seeders, stream_verifier_.get_verifier(),
                               derive_random_seed(config.entropy, "candidates"), config.has_sessions),
                 fetcher_, output, derive_random_seed(config.entropy, "senders")),
-      playout_(config.live_delay, config.token.content_secret, fetcher_, output, config.outlives_stream) {
+      playout_(make_playout()) {
   set_websocket_urls(config.websocket_urls);
   selector_.get_pool().select_transport(config.transport);
 }
 
+std::unique_ptr<Playout> Viewer::make_playout() {
+  return std::make_unique<Playout>(config_.live_delay, config_.token.content_secret, fetcher_, output_,
+                                   config_.outlives_stream);
+}
+
+void Viewer::switch_stream(TimePoint now, std::string_view name) {
+  if (!name.empty()) validate_stream_name("the stream name", name);
+  const bool needs_next_token = renewal_query_ && !config_.token.credential.claims.covers_stream(name);
+  ViewerToken token = select_stream(needs_next_token ? next_token_ : config_.token, name);
+  if (is_finished_) return;
+  config_.token = std::move(token);
+  is_idle_ = false;
+  stream_verifier_ = StreamVerifier(config_.token, config_.signature_cache);
+  fetcher_.switch_stream(now, make_credential(config_, config_.token), stream_verifier_.get_verifier());
+  selector_.switch_stream(now, stream_verifier_.get_verifier());
+  refusals_.clear_refusals();
+  earlier_played_count_ += playout_->get_played_count();
+  earlier_skipped_count_ += playout_->get_skipped_count();
+  playout_ = make_playout();
+  epoch_reporter_ = std::make_unique<EpochReporter>(fetcher_);
+  newest_commit_ = {};
+  has_stream_started_ = false;
+  warning_time_ = kNever;
+}
+
+void Viewer::renew_token(TimePoint now, const ViewerToken& token) {
+  if (token.publisher_public_key != config_.token.publisher_public_key)
+    throw UserError("the new token was issued with other keys than the present one");
+  next_token_ = is_idle_ ? token : select_stream(token, config_.token.stream_name);
+  renewal_query_ = make_query(token);
+  process_queries(now);
+}
+
+void Viewer::request_stream_list(TimePoint now) {
+  if (!list_query_) list_query_ = make_query(renewal_query_ ? next_token_ : config_.token);
+  process_queries(now);
+}
+
+std::unique_ptr<StreamQuery> Viewer::make_query(const ViewerToken& token) {
+  query_entropy_ = derive_secret(query_entropy_, "stream query");
+  Credential credential = make_credential(config_, token);
+  credential.stream = kDefaultStream;
+  return std::make_unique<StreamQuery>(credential, query_entropy_, refusals_.get_bootstrap_count(), output_);
+}
+
+void Viewer::process_queries(TimePoint now) {
+  if (is_finished_ || (!list_query_ && !renewal_query_)) return;
+  std::vector<Endpoint> seeders;
+  for (const Path* path : fetcher_.get_state().senders) seeders.push_back(path->get_endpoint());
+  for (const Candidate& candidate : selector_.get_pool().get_candidates()) {
+    if (candidate.is_bootstrap || candidate.answer_time != kDistantPast) seeders.push_back(candidate.get_endpoint());
+  }
+  for (StreamQuery* query : {renewal_query_.get(), list_query_.get()}) {
+    if (query != nullptr) query->process_timeouts(now, seeders);
+  }
+  if (renewal_query_ && renewal_query_->is_finished())
+    finish_renewal(now, std::exchange(renewal_query_, nullptr)->get_result().error);
+  if (list_query_ && list_query_->is_finished()) output_.emit_event(std::exchange(list_query_, nullptr)->get_result());
+}
+
+void Viewer::finish_renewal(TimePoint now, std::string error) {
+  const std::string& name = config_.token.stream_name;
+  if (error.empty() && !is_idle_ && !next_token_.credential.claims.covers_stream(name))
+    error = "the new token does not cover the stream to which the viewer has switched";
+  if (error.empty()) {
+    config_.token = is_idle_ ? next_token_ : select_stream(next_token_, name);
+    fetcher_.renew_token(now, make_credential(config_, config_.token));
+    selector_.get_pool().invalidate_offers();
+    refusals_ = RefusalMonitor(config_.token.credential.claims, refusals_.get_bootstrap_count());
+  }
+  output_.emit_event(TokenRenewalEvent{std::move(error)});
+}
+
+void Viewer::probe_seeder(TimePoint now, const Endpoint& seeder) {
+  if (is_finished_) return;
+  if (!is_idle_) fetcher_.send_probe(now, seeder, kMaxWelcomeMemberCount);
+  for (const StreamQuery* query : {renewal_query_.get(), list_query_.get()}) {
+    if (query != nullptr) query->send_query(now, seeder);
+  }
+}
+
 void Viewer::receive_datagram(TimePoint now, const Datagram& datagram) {
-  if (!is_finished_) fetcher_.receive_datagram(now, datagram);
+  if (is_finished_) return;
+  fetcher_.receive_datagram(now, datagram);
+  if (renewal_query_) renewal_query_->receive_datagram(now, datagram);
+  if (list_query_) list_query_->receive_datagram(now, datagram);
 }
 
 void Viewer::process_timeouts(TimePoint now) {
   if (is_finished_) return;
   last_call_time_ = now;
-  epoch_reporter_.send_recorded_commit(now);
+  process_queries(now);
+  if (is_idle_) return;
+  epoch_reporter_->send_recorded_commit(now);
   if (now >= selector_.get_next_timeout()) {
-    selector_.update_senders(now, fetcher_.is_playing(), playout_.has_begun());
+    selector_.update_senders(now, fetcher_.is_playing(), playout_->has_begun());
     check_contact(now);
     if (is_finished_) return;
   }
-  if (now >= playout_.get_next_timeout()) playout_.process_timeouts(now);
-  if (playout_.is_finished()) return finish_viewer(now, "");
+  if (now >= playout_->get_next_timeout()) playout_->process_timeouts(now);
+  if (playout_->is_finished()) return finish_viewer(now, "");
   fetcher_.process_timeouts(now);
 }
 
 TimePoint Viewer::get_next_timeout() const {
   if (is_finished_) return kNever;
-  return std::min({selector_.get_next_timeout(), playout_.get_next_timeout(), fetcher_.get_next_timeout()});
+  const TimePoint query_time = std::min(renewal_query_ ? renewal_query_->get_next_timeout() : kNever,
+                                        list_query_ ? list_query_->get_next_timeout() : kNever);
+  if (is_idle_) return query_time;
+  return std::min(
+      {query_time, selector_.get_next_timeout(), playout_->get_next_timeout(), fetcher_.get_next_timeout()});
 }
 
 void Viewer::begin_shutdown(TimePoint now) {
@@ -79,11 +173,12 @@ void Viewer::finish_viewer(TimePoint now, std::string error) {
 
 // A waiting viewer asks rarely, and a full seeder answers only some Hellos.
 bool Viewer::is_isolated(TimePoint now) const {
-  return now - selector_.get_contact_time() >= (selector_.is_waiting() ? 5 * kMaxRetryDelay : kIsolationTimeout);
+  return !is_idle_ &&
+         now - selector_.get_contact_time() >= (selector_.is_waiting() ? 5 * kMaxRetryDelay : kIsolationTimeout);
 }
 
 void Viewer::verify_clock(TimePoint now) {
-  playout_.require_clock_confirmation(now + kReceiveQueueDuration);
+  playout_->require_clock_confirmation(now + kReceiveQueueDuration);
   for (const auto& path : fetcher_.get_paths()) fetcher_.poll_sender(now, path->get_endpoint());
 }
 
@@ -118,29 +213,29 @@ void Viewer::check_contact(TimePoint now) {
                   contact_time == kDistantPast ? (addresses.size() == 1 ? "is" : "are") : "and all others are")});
 }
 
-void Viewer::handle_part(TimePoint now, const PartPointer& part) { playout_.add_part(now, part); }
+void Viewer::handle_part(TimePoint now, const PartPointer& part) { playout_->add_part(now, part); }
 
 void Viewer::handle_commit(TimePoint now, const Commit& commit) {
   if (commit.descriptor.segment > newest_commit_.descriptor.segment) newest_commit_ = commit;
-  playout_.add_commit(now, commit);
+  playout_->add_commit(now, commit);
 }
 
 void Viewer::handle_manifest(TimePoint now, const Manifest& manifest) {
-  playout_.add_descriptor(now, manifest.descriptor);
+  playout_->add_descriptor(now, manifest.descriptor);
 }
 
 void Viewer::handle_edge(TimePoint now, const SegmentDescriptor& descriptor) {
-  playout_.add_edge(now, descriptor);
-  epoch_reporter_.report_epoch_to_senders(now);
+  playout_->add_edge(now, descriptor);
+  epoch_reporter_->report_epoch_to_senders(now);
 }
 
 void Viewer::handle_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome) {
   stream_verifier_.add_certificate(welcome.certificate);
   has_stream_started_ |= welcome.has_open_stream;
-  playout_.add_welcome(now, welcome);
-  playout_.add_offer(offer);
+  playout_->add_welcome(now, welcome);
+  playout_->add_offer(offer);
   selector_.add_welcome(now, offer, welcome);
-  epoch_reporter_.add_welcome(now, offer.endpoint, welcome);
+  epoch_reporter_->add_welcome(now, offer.endpoint, welcome);
 }
 
 void Viewer::handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) {
@@ -151,15 +246,15 @@ ViewerStatistics Viewer::get_statistics() const {
   const FetchState& state = fetcher_.get_state();
   const PacketCounts& counts = fetcher_.get_packet_counts();
   ViewerStatistics statistics{.candidate_count = selector_.get_candidate_count(),
-                              .played_count = playout_.get_played_count(),
-                              .skipped_count = playout_.get_skipped_count(),
+                              .played_count = earlier_played_count_ + playout_->get_played_count(),
+                              .skipped_count = earlier_skipped_count_ + playout_->get_skipped_count(),
                               .received_packet_count = counts.received,
                               .duplicate_packet_count = counts.duplicate,
                               .corrupt_packet_count = counts.corrupt,
-                              .playout_delay = playout_.get_playout_delay(),
+                              .playout_delay = playout_->get_playout_delay(),
                               .contact_time = selector_.get_contact_time(),
                               .newest_commit = newest_commit_,
-                              .reached_end = playout_.get_reached_end(),
+                              .reached_end = playout_->get_reached_end(),
                               .is_waiting = selector_.lacks_capacity(),
                               .has_stream_started = has_stream_started_};
   for (const auto& path : state.paths) {

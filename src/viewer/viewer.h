@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "protocol/stream_verifier.h"
@@ -7,12 +8,14 @@
 #include "viewer/playout.h"
 #include "viewer/refusal_monitor.h"
 #include "viewer/sender_selector.h"
+#include "viewer/stream_query.h"
 
 namespace braidcast {
 
 struct ViewerConfig {
-  ViewerToken token;  // See select_stream.
-  Secret entropy{};   // Fresh for each viewer.
+  // See select_stream. If it does not cover its stream, the viewer is idle until Viewer::switch_stream.
+  ViewerToken token;
+  Secret entropy{};  // Fresh for each viewer.
   std::vector<Endpoint> bootstrap_seeders;
   Duration live_delay = 4s;
   FetchPolicy policy;
@@ -64,9 +67,21 @@ class Viewer : public Node, private FetchObserver {
  public:
   Viewer(const ViewerConfig& config, NodeOutput& output);
 
+  // Continues with the stream `name` on the present connections. All later events are of that stream, which starts as
+  // after a join. Throws a UserError, and changes nothing, unless the token covers it. Like the next two, it must not
+  // be called from the NodeOutput.
+  void switch_stream(TimePoint now, std::string_view name);
+  // Moves the connections to `token` once a seeder has accepted it, and emits a TokenRenewalEvent in either case. A
+  // later call supersedes it. Throws a UserError if `token` is of other keys, or does not cover the stream.
+  void renew_token(TimePoint now, const ViewerToken& token);
+  // Leads to one StreamListEvent, which also answers the calls until then.
+  void request_stream_list(TimePoint now);
+  // With the name and the content secret of the present stream.
+  [[nodiscard]] const ViewerToken& get_token() const { return config_.token; }
+
   [[nodiscard]] ViewerStatistics get_statistics() const;
   // For a player that shows a still picture until the first segment is due.
-  [[nodiscard]] std::optional<Segment> find_preview_segment() { return playout_.find_preview_segment(); }
+  [[nodiscard]] std::optional<Segment> find_preview_segment() { return playout_->find_preview_segment(); }
   // Whether no seeder has answered recently.
   [[nodiscard]] bool is_isolated(TimePoint now) const;
   // For a driver whose clock may have stood still. The viewer plays nothing until a sender confirms the time.
@@ -84,15 +99,13 @@ class Viewer : public Node, private FetchObserver {
   // That URL, or else as format_endpoint.
   [[nodiscard]] std::string format_address(const Endpoint& endpoint) const;
   // For a recorder, before any other call. It plays nothing that precedes `cursor`, and reports what follows it.
-  void resume_from_cursor(const PlaybackCursor& cursor) { playout_.resume_from_cursor(cursor); }
+  void resume_from_cursor(const PlaybackCursor& cursor) { playout_->resume_from_cursor(cursor); }
   // Includes the event that is being emitted.
-  [[nodiscard]] const PlaybackCursor& get_cursor() const { return playout_.get_cursor(); }
+  [[nodiscard]] const PlaybackCursor& get_cursor() const { return playout_->get_cursor(); }
   // The last commit that an earlier process has recorded. It is passed to seeders that know no epoch.
-  void set_recorded_commit(const std::optional<Commit>& commit) { epoch_reporter_.set_recorded_commit(commit); }
+  void set_recorded_commit(const std::optional<Commit>& commit) { epoch_reporter_->set_recorded_commit(commit); }
   // For a transport that discards the datagrams for `seeder` until it has connected, and now has.
-  void probe_seeder(TimePoint now, const Endpoint& seeder) {
-    if (!is_finished_) fetcher_.send_probe(now, seeder, kMaxWelcomeMemberCount);
-  }
+  void probe_seeder(TimePoint now, const Endpoint& seeder);
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
   void process_timeouts(TimePoint now) override;
@@ -112,16 +125,28 @@ class Viewer : public Node, private FetchObserver {
   // Tells the user why no seeder serves the viewer.
   void check_contact(TimePoint now);
   void finish_viewer(TimePoint now, std::string error);
+  [[nodiscard]] std::unique_ptr<Playout> make_playout();
+  [[nodiscard]] std::unique_ptr<StreamQuery> make_query(const ViewerToken& token);
+  void process_queries(TimePoint now);
+  void finish_renewal(TimePoint now, std::string error);
 
+  ViewerConfig config_;
   NodeOutput& output_;
+  bool is_idle_;
   bool is_finished_ = false;
   TimePoint last_call_time_ = kDistantPast;
   RefusalMonitor refusals_;
   StreamVerifier stream_verifier_;
   ViewerFetcher fetcher_;
   SenderSelector selector_;
-  Playout playout_;
-  EpochReporter epoch_reporter_{fetcher_};
+  std::unique_ptr<Playout> playout_;
+  std::unique_ptr<EpochReporter> epoch_reporter_ = std::make_unique<EpochReporter>(fetcher_);
+  std::uint64_t earlier_played_count_ = 0;  // This and the next are of the streams before the last switch.
+  std::uint64_t earlier_skipped_count_ = 0;
+  std::unique_ptr<StreamQuery> list_query_;
+  std::unique_ptr<StreamQuery> renewal_query_;  // Tests `next_token_`.
+  ViewerToken next_token_;
+  Secret query_entropy_ = config_.entropy;
   Commit newest_commit_;
   bool has_stream_started_ = false;
   TimePoint warning_time_ = kNever;

@@ -47,11 +47,12 @@ ViewerRecorder::ViewerRecorder(RecordCollector& collector, const ViewerProfile& 
       config_(collector.get_config(profile.stream_index)),
       totals_(collector.get_records().group_totals[profile.group_index]),
       record_{.profile = profile, .join_time = to_record_time(join_time)},
-      request_meter_(collector, profile.index),
+      request_meter_(std::make_unique<RequestMeter>(collector, profile.index)),
       last_sender_change_time_(join_time) {}
 
 void ViewerRecorder::record_received(TrueTime time, const Datagram& datagram) {
   received_bytes_ += static_cast<std::int64_t>(datagram.payload.size()) + datagram.source.get_header_size().bytes;
+  if (stream_ && peek_stream(datagram.payload) != stream_) return;
   if (is_media_packet(datagram.payload)) return record_media(to_record_time(time), datagram.source);
   if (!config_.observes_servers) {
     record_clock(time, datagram.payload);
@@ -116,7 +117,7 @@ void ViewerRecorder::extend_played_runs(RecordTime time, SegmentNumber segment) 
 
 void ViewerRecorder::record_sent(TrueTime time, const Burst& burst) {
   record_.last_send_time = to_record_time(time);
-  request_meter_.record_message(time, burst.destination, burst.message);
+  request_meter_->record_message(time, burst.destination, burst.message);
 }
 
 void ViewerRecorder::record_event(TrueTime time, const Event& event) {
@@ -205,8 +206,18 @@ ViewerRecord ViewerRecorder::get_record(TrueTime time) const {
   return record;
 }
 
+std::unique_ptr<ViewerRecorder> ViewerRecorder::switch_stream(TrueTime time, const ViewerProfile& profile,
+                                                              StreamNumber stream) {
+  auto next = std::make_unique<ViewerRecorder>(collector_, profile, time);
+  next->request_meter_ = std::move(request_meter_);
+  next->stream_ = stream;
+  next->active_sender_count_ = active_sender_count_;
+  finish_record(time, time);
+  return next;
+}
+
 void ViewerRecorder::finish_record(TrueTime time, TrueTime planned_end_time) {
-  request_meter_.check_remaining_jobs();
+  if (request_meter_) request_meter_->check_remaining_jobs();
   collector_.get_records().viewers.emplace_back(get_record(time)).planned_end_time = to_record_time(planned_end_time);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "protocol/node.h"
 #include "testbed/check/record_collector.h"
 #include "testbed/check/request_meter.h"
@@ -26,6 +28,10 @@ class ViewerRecorder {
   // Adds the record to the collector. After a crash, `planned_end_time` is when the viewer would have exited, or when
   // it restarts with a new recorder; otherwise it equals `time`.
   void finish_record(TrueTime time, TrueTime planned_end_time);
+  // Finishes the record, and returns the recorder of the next stream. That one continues the check of the upload caps,
+  // and ignores what is still arriving of other streams.
+  [[nodiscard]] std::unique_ptr<ViewerRecorder> switch_stream(TrueTime time, const ViewerProfile& profile,
+                                                              StreamNumber stream);
 
  private:
   void record_media(RecordTime time, const Endpoint& sender);
@@ -42,7 +48,8 @@ class ViewerRecorder {
   std::int64_t received_bytes_ = 0;
   std::vector<SenderSpan> open_spans_;  // The latest sender first.
   ViewerRecord record_;
-  RequestMeter request_meter_;
+  std::unique_ptr<RequestMeter> request_meter_;
+  std::optional<StreamNumber> stream_;    // Set after a switch.
   SegmentNumber last_named_segment_ = 0;  // Most datagrams repeat it.
   SegmentNumber clock_epoch_ = 0;
   StreamTime clock_origin_{};  // What that epoch's clock read at true time 0, by the least delayed recent reading.

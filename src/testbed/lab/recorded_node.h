@@ -35,6 +35,8 @@ class RecordedNode : public NodeDecorator {
   }
 
  protected:
+  // For a call of the node that bypasses the Node interface. Returns its true time.
+  Duration begin_input(TimePoint now) { return input_time_ = now - start_time_; }
   [[nodiscard]] Duration read_true_time() const { return read_clock() - start_time_; }
 
  private:

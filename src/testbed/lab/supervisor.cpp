@@ -12,7 +12,6 @@
 #include "testbed/lab/records_file.h"
 #include "testbed/lab/worker_handle.h"
 #include "testbed/scenario/check_inputs.h"
-#include "testbed/scenario/stream_choice.h"
 
 namespace braidcast {
 namespace {
@@ -111,7 +110,7 @@ class Supervisor {
                                   ? add_worker({Kind::kSetCondition, viewer}, fmt::format("viewers {}", index))
                                   : node_workers_.at(viewers[index - process_count]);
       const NodeProfile& profile = world_.get_node(viewer);
-      for (const StreamChoice& choice : list_stream_choices(world_, viewer)) joins_.emplace(choice.start_time, viewer);
+      joins_.emplace(profile.join_time, viewer);
       if (profile.return_time > profile.join_time) joins_.emplace(profile.return_time, viewer);
     }
   }

@@ -36,10 +36,9 @@ class ViewerMachine : public NodeDecorator {
     is_paused_ = false;
     NodeDecorator::begin_shutdown(to_node_time(now));
   }
-
- private:
   [[nodiscard]] TimePoint to_node_time(TimePoint now) const { return clock_.read_clock(now - start_time_); }
 
+ private:
   TimePoint start_time_;
   NodeClockModel clock_;
   bool is_paused_ = false;
@@ -62,14 +61,18 @@ class LabViewer : public ViewerSocket, private RecordedNode {
       : ViewerSocket(context, command.node, make_link_config(context, command), std::move(handle_event)),
         RecordedNode(link, context.get_layout().get_start_time()),
         profile_(context.get_world().get_node(command.node)),
-        exit_time_(std::min(profile_.find_exit_time(command.start_time),
-                            find_stream_choice(context.get_world(), command.node, command.start_time).end_time)),
+        context_(context),
+        node_index_(command.node),
+        exit_time_(profile_.find_exit_time(command.start_time)),
         planned_end_time_(std::min(exit_time_, context.get_layout().get_end_time())),
-        recorder_(context.get_collector(), make_viewer_profile(context.get_world(), command.node, command.start_time),
-                  command.start_time),
+        recorder_(std::make_unique<ViewerRecorder>(
+            context.get_collector(), make_viewer_profile(context.get_world(), command.node, command.start_time),
+            command.start_time)),
         machine_(*this, context.get_layout().get_start_time(), profile_),
         viewer_(make_viewer_config(context, command, token), machine_),
-        exit_timer_(context.get_loop(), [this] { host.begin_shutdown(); }) {
+        exit_timer_(context.get_loop(), [this] { host.begin_shutdown(); }),
+        switch_timer_(context.get_loop(), [this] { apply_due_switch(); }) {
+    schedule_switch(find_stream_choice(context.get_world(), command.node, command.start_time).end_time);
     if (const int flow_count = context.get_world().get_scenario().viewers[profile_.group_index].tcp_flows) {
       link.start_tcp_flows(read_clock(), flow_count);
     }
@@ -84,6 +87,7 @@ class LabViewer : public ViewerSocket, private RecordedNode {
   void set_paused(bool is_paused) {
     is_paused_ = is_paused;
     host.call_node([&](TimePoint /*now*/) { machine_.set_paused(is_paused); });
+    apply_due_switch();
   }
   [[nodiscard]] bool has_ended() const { return has_ended_; }
   void set_restart_time(TrueTime time) { planned_end_time_ = std::min(planned_end_time_, time); }
@@ -91,18 +95,37 @@ class LabViewer : public ViewerSocket, private RecordedNode {
   void add_to_snapshot(WorkerSnapshot& snapshot) {
     WorkerContext::add_socket_usage(host, link, snapshot.usage);
     if (has_ended_) return;
-    recorder_.set_tcp_flow_rate(link.compute_tcp_flow_rate(read_clock()));
-    snapshot.records.viewers.emplace_back(recorder_.get_record(read_true_time())).planned_end_time =
+    recorder_->set_tcp_flow_rate(link.compute_tcp_flow_rate(read_clock()));
+    snapshot.records.viewers.emplace_back(recorder_->get_record(read_true_time())).planned_end_time =
         to_record_time(planned_end_time_);
   }
 
   void finish_record() {
     if (std::exchange(has_ended_, true)) return;
-    recorder_.set_tcp_flow_rate(link.compute_tcp_flow_rate(read_clock()));
-    recorder_.finish_record(std::min(read_true_time(), exit_time_), planned_end_time_);
+    recorder_->set_tcp_flow_rate(link.compute_tcp_flow_rate(read_clock()));
+    recorder_->finish_record(std::min(read_true_time(), exit_time_), planned_end_time_);
   }
 
  private:
+  void schedule_switch(TrueTime time) {
+    switch_time_ = time;
+    if (time < planned_end_time_) switch_timer_.set_deadline(context_.get_layout().get_start_time() + time);
+  }
+
+  void apply_due_switch() {
+    if (is_paused_ || has_ended_ || read_true_time() < switch_time_) return;
+    host.call_node([&](TimePoint now) {
+      link.process_timeouts(now);  // Its delay of the next datagrams counts from its latest call.
+      const World& world = context_.get_world();
+      const StreamChoice choice = find_stream_choice(world, node_index_, read_true_time());
+      const std::string& name = world.get_streams()[choice.stream_index].name;
+      recorder_ = recorder_->switch_stream(begin_input(now), make_viewer_profile(world, node_index_, choice.start_time),
+                                           compute_stream_number(name));
+      viewer_.switch_stream(machine_.to_node_time(now), name);
+      schedule_switch(choice.end_time);
+    });
+  }
+
   // The callbacks run only after construction.
   EmulatedLinkConfig make_link_config(WorkerContext& context, const WorkerCommand& command) {
     EmulatedLinkConfig config = context.make_link_config(command.node, command.condition);
@@ -111,7 +134,7 @@ class LabViewer : public ViewerSocket, private RecordedNode {
     config.observe_arrival = [this, observe_arrival = config.observe_arrival](TimePoint now, const Endpoint& source,
                                                                               DataSize size) {
       observe_arrival(now, source, size);
-      recorder_.add_offered_size(size);
+      recorder_->add_offered_size(size);
     };
     return config;
   }
@@ -132,23 +155,27 @@ class LabViewer : public ViewerSocket, private RecordedNode {
   }
 
   void record_received(Duration time, const Datagram& datagram) override {
-    if (!is_paused_) recorder_.record_received(time, datagram);
+    if (!is_paused_) recorder_->record_received(time, datagram);
   }
-  void record_sent(Duration time, const Burst& burst) override { recorder_.record_sent(time, burst); }
+  void record_sent(Duration time, const Burst& burst) override { recorder_->record_sent(time, burst); }
   void record_event(Duration time, const Event& event) override {
-    recorder_.record_event(time, event);
+    recorder_->record_event(time, event);
     if (std::holds_alternative<FinishedEvent>(event)) finish_record();
   }
 
   const NodeProfile& profile_;
+  WorkerContext& context_;
+  NodeIndex node_index_;
+  TrueTime switch_time_{};
   TrueTime exit_time_;
   TrueTime planned_end_time_;
   bool is_paused_ = false;
   bool has_ended_ = false;
-  ViewerRecorder recorder_;
+  std::unique_ptr<ViewerRecorder> recorder_;
   ViewerMachine machine_;
   Viewer viewer_;
   Timer exit_timer_;
+  Timer switch_timer_;
 };
 
 class ViewerWorker : public Worker {
@@ -180,7 +207,7 @@ class ViewerWorker : public Worker {
 
  private:
   void start_viewer(const WorkerCommand& command) {
-    // At a switch of streams, this command may precede the exit timer of the running viewer.
+    // After a short absence, this command may precede the exit timer of the running viewer.
     if (const auto running = viewers_.find(command.node); running != viewers_.end())
       running->second->host.begin_shutdown();
     remove_viewer(command.node);

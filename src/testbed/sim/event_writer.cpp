@@ -51,6 +51,10 @@ struct EventFormatter {
                                     ? Json(std::chrono::ceil<std::chrono::milliseconds>(*event.max_duration).count())
                                     : Json()}};
   }
+  Json operator()(const StreamListEvent& event) const {
+    return {{"event", "stream_list"}, {"stream_count", event.streams.size()}, {"error", event.error}};
+  }
+  Json operator()(const TokenRenewalEvent& event) const { return {{"event", "token_renewal"}, {"error", event.error}}; }
   Json operator()(const StreamEndedEvent& /*event*/) const { return {{"event", "stream_ended"}}; }
   Json operator()(const SenderEvent& event) const {
     return {{"event", event.is_added ? "sender_added" : "sender_removed"}, {"sender", format_sender(event.sender)}};

@@ -11,12 +11,13 @@ std::unique_ptr<Node> ViewerHost::start_node(const Secret& entropy) {
   start_time_ = get_true_time();
   const StreamChoice choice = find_stream_choice(context.world, get_index(), start_time_);
   switch_time_ = choice.end_time;
-  exit_time_ = std::min(profile.find_exit_time(start_time_), switch_time_);
+  exit_time_ = profile.find_exit_time(start_time_);
   if (profile.is_absent(start_time_)) set_action_time(profile.return_time);
   if (!profile.is_watching(start_time_) || context.faults.has_fault(get_index(), ends_process)) return nullptr;
-  if (exit_time_ < context.end_time) set_action_time(exit_time_);
+  schedule_action();
   change_port();
-  recorder_.emplace(context.collector, make_viewer_profile(context.world, get_index(), start_time_), start_time_);
+  recorder_ = std::make_unique<ViewerRecorder>(
+      context.collector, make_viewer_profile(context.world, get_index(), start_time_), start_time_);
   ViewerConfig config{.token = context.viewer_tokens[choice.stream_index],
                       .entropy = entropy,
                       .live_delay = context.world.get_live_delay(),
@@ -33,13 +34,33 @@ std::unique_ptr<Node> ViewerHost::start_node(const Secret& entropy) {
       *this);
 }
 
+void ViewerHost::schedule_action() {
+  if (const TrueTime time = std::min(exit_time_, switch_time_); time < get_context().end_time) set_action_time(time);
+}
+
+void ViewerHost::run_action() {
+  const TrueTime time = get_true_time();
+  if (time >= exit_time_) return begin_shutdown();
+  const World& world = get_context().world;
+  const StreamChoice choice = find_stream_choice(world, get_index(), time);
+  const ViewerToken& token = get_context().viewer_tokens[choice.stream_index];
+  record_tcp_flow_rate(time);
+  recorder_ = recorder_->switch_stream(time, make_viewer_profile(world, get_index(), choice.start_time),
+                                       token.credential.stream);
+  viewer_->switch_stream(read_clock(), token.stream_name);
+  switch_time_ = choice.end_time;
+  schedule_action();
+}
+
+void ViewerHost::record_tcp_flow_rate(TrueTime end_time) {
+  if (const RenoFlows* flows = get_ingress().get_tcp_flows())
+    recorder_->set_tcp_flow_rate(flows->compute_mean_rate(end_time));
+}
+
 void ViewerHost::finish_record(TrueTime planned_end_time) {
   const TrueTime end_time = std::min(get_true_time(), exit_time_);
-  if (switch_time_ != Duration::max()) set_action_time(switch_time_);
   if (get_profile().is_absent(end_time)) set_action_time(get_profile().return_time);
-  if (const RenoFlows* flows = get_ingress().get_tcp_flows()) {
-    recorder_->set_tcp_flow_rate(flows->compute_mean_rate(end_time));
-  }
+  record_tcp_flow_rate(end_time);
   recorder_->finish_record(end_time, std::min(planned_end_time, exit_time_));
   TrafficTotals& totals = get_context().totals;
   totals.watch_duration += end_time - start_time_;

@@ -6,8 +6,8 @@
 
 namespace braidcast {
 
-// Runs a viewer from its join time to its exit time, apart from its absence. At a switch of streams, the viewer exits
-// and another starts.
+// Runs a viewer from its join time to its exit time, apart from its absence. Each switch of streams begins another
+// record.
 class ViewerHost final : public Host {
  public:
   ViewerHost(ShardContext& context, NodeIndex index) : Host(context, index, context.world.get_node(index).join_time) {}
@@ -21,13 +21,15 @@ class ViewerHost final : public Host {
   void record_received(const Datagram& datagram) override { recorder_->record_received(get_true_time(), datagram); }
   void record_sent(const Burst& burst) override;
   void record_event(const Event& event) override;
-  void run_action() override { begin_shutdown(); }
+  void run_action() override;
+  void schedule_action();
+  void record_tcp_flow_rate(TrueTime end_time);
 
-  std::optional<ViewerRecorder> recorder_;
-  const Viewer* viewer_ = nullptr;
+  std::unique_ptr<ViewerRecorder> recorder_;
+  Viewer* viewer_ = nullptr;
   TrueTime start_time_{};
   TrueTime exit_time_{};    // Of the running process.
-  TrueTime switch_time_{};  // The same.
+  TrueTime switch_time_{};  // Of the next switch.
 };
 
 }  // namespace braidcast

@@ -36,11 +36,11 @@ Seeder& NodeNetwork::start_seeder(int port, SeederConfig config) {
   return static_cast<Seeder&>(*host.node);
 }
 
-void NodeNetwork::start_viewer(int port, const std::vector<int>& seeder_ports, const ViewerToken& token) {
+Viewer& NodeNetwork::start_viewer(int port, const std::vector<int>& seeder_ports, const ViewerToken& token) {
   Host& host = replace_host(port);
-  host.content_secret = token.content_secret;
   host.node = std::make_unique<Viewer>(
       ViewerConfig{.token = token, .entropy = draw_entropy(), .bootstrap_seeders = make_endpoints(seeder_ports)}, host);
+  return static_cast<Viewer&>(*host.node);
 }
 
 void NodeNetwork::advance_time(Duration duration) {
@@ -96,9 +96,12 @@ void NodeNetwork::Host::send_burst(const Burst& burst) {
 void NodeNetwork::Host::emit_event(Event event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
     Bytes media;
-    decrypt_segment(played->segment, content_secret, media);
+    decrypt_segment(played->segment, static_cast<Viewer&>(*node).get_token().content_secret, media);
     if (!media.empty()) observations.played_labels += static_cast<char>(media.front());
   }
+  if (const auto* list = std::get_if<StreamListEvent>(&event)) observations.stream_lists.push_back(*list);
+  if (const auto* renewal = std::get_if<TokenRenewalEvent>(&event))
+    observations.renewal_errors.push_back(renewal->error);
   if (const auto* entry = std::get_if<LogEvent>(&event)) observations.log += entry->message + '\n';
   if (const auto* finished = std::get_if<FinishedEvent>(&event)) observations.exit_error = finished->error;
   observations.skipped_count += std::holds_alternative<SkippedEvent>(event) ? 1 : 0;

@@ -19,6 +19,8 @@ class NodeNetwork {
     int skipped_count = 0;
     int published_count = 0;
     std::string log;
+    std::vector<StreamListEvent> stream_lists;
+    std::vector<std::string> renewal_errors;  // One for each TokenRenewalEvent.
     std::optional<std::string> exit_error;
   };
 
@@ -32,14 +34,15 @@ class NodeNetwork {
   void start_publisher(int port, char label, PublisherConfig config = {.key = kKey});
   // Also sets the key, and a default cap.
   Seeder& start_seeder(int port, SeederConfig config);
-  void start_viewer(int port, const std::vector<int>& seeder_ports,
-                    const ViewerToken& token = issue_viewer_token(kKey, 1, 0));
+  Viewer& start_viewer(int port, const std::vector<int>& seeder_ports,
+                       const ViewerToken& token = issue_viewer_token(kKey, 1, 0));
   void kill_node(int port) { hosts_.at(port).node.reset(); }
   // At the end of the publisher's open segment.
   void end_input(int port) { hosts_.at(port).is_input_ending = true; }
   void block_link(int first_port, int second_port) { blocked_links_.insert(std::minmax(first_port, second_port)); }
   void advance_time(Duration duration);
 
+  [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] const Observations& get_observations(int port) const { return hosts_.at(port).observations; }
 
  private:
@@ -52,7 +55,6 @@ class NodeNetwork {
     NodeNetwork& network;
     int port;
     Observations observations;
-    Secret content_secret{};
     char label = 0;  // 0 without input.
     bool is_input_ending = false;
     int chunk_count = 0;

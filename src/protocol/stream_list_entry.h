@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+#include "common/units.h"
+
+namespace braidcast {
+
+// A stream that the pool carries and a token covers.
+struct StreamListEntry {
+  std::string name;      // Empty for the default stream.
+  bool is_live = false;  // It has started and not ended.
+  DataRate media_rate;
+
+  bool operator==(const StreamListEntry&) const = default;
+};
+
+}  // namespace braidcast
