@@ -3,6 +3,7 @@
 #pragma once
 
 #include "webtransport/ngtcp2_support.h"
+#include "webtransport/packet_keys.h"
 #include "webtransport/webtransport_server.h"
 
 namespace braidcast {
@@ -10,6 +11,7 @@ namespace braidcast {
 class RawQuicClient : public TunnelOutput, public TransportBudget {
  public:
   static constexpr std::size_t kMaxFramesSize = 1000;
+  static constexpr std::size_t kPacketOverhead = 1 + sizeof(QuicConnectionId) + 4 + kGcmTagSize;  // Of send_frames.
 
   // Completes the handshake.
   RawQuicClient() {
@@ -26,7 +28,14 @@ class RawQuicClient : public TunnelOutput, public TransportBudget {
     reference_ = {[](ngtcp2_crypto_conn_ref* self) { return static_cast<ngtcp2_conn*>(self->user_data); }, client};
     gnutls_session_set_ptr(session_.get(), &reference_);
     ngtcp2_conn_set_tls_native_handle(client, session_.get());
+    gnutls_session_set_keylog_function(session_.get(),
+                                       [](gnutls_session_t, const char* label, const gnutls_datum_t* secret) {
+                                         if (std::string_view(label) == "SERVER_TRAFFIC_SECRET_0")
+                                           std::copy_n(secret->data, secret->size, keys.server_secret.begin());
+                                         return 0;
+                                       });
     exchange_packets();
+    reply_decryptor_.emplace(keys.server_secret).enable_key_updates();
   }
   RawQuicClient(const RawQuicClient&) = delete;
   RawQuicClient& operator=(const RawQuicClient&) = delete;
@@ -72,6 +81,8 @@ class RawQuicClient : public TunnelOutput, public TransportBudget {
   WebTransportServer server{{.pool_secret = {1}, .read_unix_time = [] { return 1'800'000'000s; }}, *this, *this};
   ngtcp2_conn* client = nullptr;
   DataSize priority_size;  // What the server has sent ahead of media.
+  // Optional. Gets each packet that the server sends after the first call of send_frames, and its frames.
+  std::function<void(const Endpoint& destination, ByteView packet, ByteView frames)> handle_reply;
 
  private:
   // Those of the client's last packet, with the nonce of packet number 0. ngtcp2 gives these callbacks no user data.
@@ -79,6 +90,7 @@ class RawQuicClient : public TunnelOutput, public TransportBudget {
     ngtcp2_crypto_aead_ctx packet_key;
     ngtcp2_crypto_cipher_ctx header_key;
     Bytes nonce;
+    Secret server_secret;
     bool needs_header_key;  // The same callback also unmasks received packets.
   };
   static inline Keys keys;
@@ -112,13 +124,20 @@ class RawQuicClient : public TunnelOutput, public TransportBudget {
     if (traffic_class != TrafficClass::kExcess) priority_size += size;
   }
   void deliver_datagram(const Datagram& /*datagram*/) final {}
-  void send_segments(const Endpoint& /*destination*/, ByteView packet, std::size_t /*segment_size*/) final {
-    if (is_receiving_)
+  void send_segments(const Endpoint& destination, ByteView packet, std::size_t /*segment_size*/) final {
+    if (is_receiving_) {
       ngtcp2_conn_read_pkt(client, path_.get_path(), nullptr, packet.data(), packet.size(), to_timestamp(now));
+    } else if (handle_reply) {
+      Bytes buffer(packet.size());
+      // A stateless reset cannot be decrypted.
+      const auto reply = reply_decryptor_->decrypt_packet(packet, 1 + sizeof(QuicConnectionId), 0, buffer.data());
+      handle_reply(destination, packet, reply ? reply->frames : ByteView{});
+    }
   }
 
   TlsContext tls_;
   std::shared_ptr<gnutls_session_int> session_ = tls_.make_session();
+  std::optional<PacketDecryptor> reply_decryptor_;
   QuicPath path_;
   ngtcp2_crypto_conn_ref reference_{};
   std::uint32_t packet_number_ = 1000;

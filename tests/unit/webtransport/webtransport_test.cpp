@@ -1,10 +1,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <malloc.h>
 
 #include <deque>
 
 #include "protocol/control_messages.h"
 #include "support/sample_segment.h"
+#include "webtransport/packet_keys.h"
 #include "webtransport/webtransport_client.h"
 #include "webtransport/webtransport_server.h"
 
@@ -39,6 +41,7 @@ class WebTransportTest : public testing::Test, public TransportBudget {
 
     void send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size) override {
       ++message_count;
+      if (discards_output) return;
       for (std::size_t offset = 0; offset < datagrams.size(); offset += segment_size) {
         const ByteView payload = datagrams.subspan(offset, std::min(segment_size, datagrams.size() - offset));
         sent_size += DataSize{std::ssize(payload)} + destination.get_header_size();
@@ -58,6 +61,7 @@ class WebTransportTest : public testing::Test, public TransportBudget {
     std::vector<Bytes> received;
     DataSize sent_size;
     int message_count = 0;
+    bool discards_output = false;
   };
 
   struct Client : Host {
@@ -192,6 +196,80 @@ TEST_F(WebTransportTest, SessionSurvivesAnOutageAndAChangeOfAddress) {
   const std::vector<Bytes> expected = send_media(first_endpoint);
   advance_time(200ms);
   EXPECT_EQ(client.received, expected);
+}
+
+TEST_F(WebTransportTest, HandshakeSurvivesTheLossOrReorderingOfAnyPacket) {
+  for (const bool is_lost : {false, true}) {
+    for (Duration time = 5ms; time < 4 * kOneWayDelay; time += kOneWayDelay) {
+      for (std::size_t index = 0, packet_count = 1; index < packet_count; ++index) {
+        clients.clear();
+        packets.clear();
+        server_host.received.clear();
+        restart_server();
+        add_client();
+        advance_time(time + 50ms);
+        packet_count = packets.size();
+        ASSERT_LT(index, packet_count);
+        if (!is_lost) packets.push_back(packets[index]);
+        packets.erase(packets.begin() + index);
+        advance_time(2s);
+        EXPECT_EQ(server_host.received.size(), 1U) << "packet " << index << " at " << time / 1ms << " ms";
+      }
+    }
+  }
+}
+
+TEST_F(WebTransportTest, DiscardsReplayedAndChangedPackets) {
+  Client& client = connect_client();
+  advance_time(1s);
+  client.send_message(kHello);
+  Bytes packet = packets.back().payload;
+  for (std::uint8_t& byte : packet) {
+    byte ^= 0x04;
+    server->receive_packet(now, {client.endpoint, packet});
+    byte ^= 0x04;
+  }
+  EXPECT_EQ(server_host.received.size(), 1U);
+  for (int count = 0; count < 3; ++count) server->receive_packet(now, {client.endpoint, packet});
+  EXPECT_EQ(server_host.received.size(), 2U);
+}
+
+TEST_F(WebTransportTest, UpdatesItsKeyAndClosesAtTheLimitOfAnUnacknowledgedKey) {
+  constexpr std::int64_t kLimit = PacketEncryptor::kConfidentialityLimit;
+  Client& client = connect_client();
+  const auto send_lost_packets = [&](std::int64_t count) {
+    server_host.discards_output = true;
+    for (; count > 0; --count) server->send_burst(now, {client.endpoint, {}, ByteView(kStatus).first(1)});
+    server_host.discards_output = false;
+  };
+  advance_time(1s);
+  // With one key, the second burst would exceed the limit.
+  for (int round = 0; round < 2; ++round) {
+    send_lost_packets(kLimit / 2);
+    client.received.clear();
+    const std::vector<Bytes> expected = send_media(client.endpoint);
+    advance_time(5s);
+    EXPECT_TRUE(client.received == expected) << round;
+  }
+  send_lost_packets(kLimit / 2);
+  const int message_count = server_host.message_count;
+  send_lost_packets(kLimit);
+  EXPECT_LT(server_host.message_count - message_count, kLimit);
+  advance_time(10ms);
+  EXPECT_EQ(server->get_session_count(), 0U);
+}
+
+TEST_F(WebTransportTest, EstablishedSessionTakesUnder8Kilobytes) {
+  constexpr int kSessionCount = 100;
+  for (int index = 0; index < kSessionCount; ++index) add_client();
+  advance_time(2s);
+  for (const Client& client : clients) send_media(client.endpoint);
+  advance_time(1s);
+  // Both readings are 0 under AddressSanitizer.
+  const std::size_t heap_size = mallinfo2().uordblks;
+  server.reset();
+  const std::size_t address_table_size = 16'384 * sizeof(TimePoint);
+  EXPECT_LT(heap_size - mallinfo2().uordblks, kSessionCount * 8000 + address_table_size);
 }
 
 TEST_F(WebTransportTest, MigratedSessionYieldsItsFormerAddressToANewClient) {
