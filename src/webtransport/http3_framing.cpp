@@ -43,7 +43,8 @@ std::optional<Http3Frame> take_frame(ByteView& input) {
 }
 
 void append_quic_integer(Bytes& output, std::uint64_t value) {
-  int exponent = 0;
+  if (value < 0x40) return output.push_back(value);
+  int exponent = 1;
   while (value >> ((8 << exponent) - 2) != 0) ++exponent;
   const std::size_t first_index = output.size();
   for (int shift = (8 << exponent) - 8; shift >= 0; shift -= 8) output.push_back(value >> shift);

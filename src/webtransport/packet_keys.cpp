@@ -53,13 +53,25 @@ PayloadKey::~PayloadKey() { sodium_memzero(&secret_, sizeof secret_); }
 
 PayloadKey PayloadKey::derive_next_key() const { return PayloadKey(expand_label<Secret>(secret_, "quic ku")); }
 
-GcmNonce PayloadKey::make_nonce(std::int64_t packet_number) const {
-  GcmNonce nonce = initialization_vector_;
+void PayloadKey::encrypt_payload(std::int64_t number, ByteView header, ByteView frames, std::uint8_t* output) const {
+  GcmNonce nonce;
+  write_nonce(number, nonce);
+  cipher_.encrypt_message(nonce, header, frames, output);
+}
+
+bool PayloadKey::decrypt_payload(std::int64_t number, ByteView header, ByteView message, std::uint8_t* output) const {
+  GcmNonce nonce;
+  write_nonce(number, nonce);
+  return cipher_.decrypt_message(nonce, header, message, output);
+}
+
+// A returned array would be loaded across both stores, which defeats store forwarding.
+void PayloadKey::write_nonce(std::int64_t number, GcmNonce& nonce) const {
   std::uint64_t suffix = 0;
-  std::memcpy(&suffix, &nonce[4], sizeof suffix);
-  suffix ^= htobe64(packet_number);
+  std::memcpy(&suffix, &initialization_vector_[4], sizeof suffix);
+  suffix ^= htobe64(number);
+  std::memcpy(nonce.data(), initialization_vector_.data(), 4);
   std::memcpy(&nonce[4], &suffix, sizeof suffix);
-  return nonce;
 }
 
 PacketEncryptor::PacketEncryptor(const Secret& secret)
@@ -73,7 +85,7 @@ std::size_t PacketEncryptor::encrypt_packet(std::uint8_t* packet, std::size_t nu
   const std::uint32_t truncated_number = htobe32(number << (32 - 8 * number_size));
   std::memcpy(packet + number_offset, &truncated_number, sizeof truncated_number);
   const ByteView header(packet, number_offset + number_size);
-  key_.get_cipher().encrypt_message(key_.make_nonce(number), header, frames, packet + header.size());
+  key_.encrypt_payload(number, header, frames, packet + header.size());
   return header.size() + frames.size() + kGcmTagSize;
 }
 
@@ -120,7 +132,7 @@ std::optional<DecryptedPacket> PacketDecryptor::decrypt_packet(ByteView packet, 
     key = previous_key_ && number < first_key_number_ ? previous_key_.get() : next_key_.get();
   const ByteView header(buffer, number_offset + number_size);
   const ByteView message = packet.subspan(header.size());
-  if (!key->get_cipher().decrypt_message(key->make_nonce(number), header, message, buffer + header.size())) {
+  if (!key->decrypt_payload(number, header, message, buffer + header.size())) {
     ++failure_count_;
     return std::nullopt;
   }

@@ -28,10 +28,14 @@ class PayloadKey {
   ~PayloadKey();
 
   [[nodiscard]] PayloadKey derive_next_key() const;
-  [[nodiscard]] GcmNonce make_nonce(std::int64_t packet_number) const;
-  [[nodiscard]] const AesGcm& get_cipher() const { return cipher_; }
+  // As in AesGcm, with the nonce of packet `number`.
+  void encrypt_payload(std::int64_t number, ByteView header, ByteView frames, std::uint8_t* output) const;
+  [[nodiscard]] bool decrypt_payload(std::int64_t number, ByteView header, ByteView message,
+                                     std::uint8_t* output) const;
 
  private:
+  void write_nonce(std::int64_t number, GcmNonce& nonce) const;
+
   GcmNonce initialization_vector_;
   Secret secret_;
   AesGcm cipher_;

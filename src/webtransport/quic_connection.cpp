@@ -36,11 +36,20 @@ PacketSpace* QuicConnection::find_space(EncryptionLevel level) {
   return level == EncryptionLevel::kApplication ? &application_ : nullptr;
 }
 
+void QuicConnection::prefetch_common_state() const {
+  prefetch_memory(this, reinterpret_cast<const char*>(&application_.decryptor) - reinterpret_cast<const char*>(this));
+}
+
 void QuicConnection::prefetch_receive_state() const {
-  prefetch_memory(
-      this, reinterpret_cast<const char*>(&application_) - reinterpret_cast<const char*>(this) + 2 * kCacheLineSize);
+  prefetch_common_state();
   PacketDecryptor::prefetch_keys(application_.decryptor);
   prefetch_memory(&application_.encryptor, 1);
+}
+
+void QuicConnection::prefetch_send_state() const {
+  prefetch_common_state();
+  prefetch_memory(&application_.encryptor, sizeof application_.encryptor);
+  prefetch_memory(&peer_ids_, 1);
 }
 
 void QuicConnection::receive_packet(TimePoint now, const Endpoint& source, ByteView datagram) {

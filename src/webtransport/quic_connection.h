@@ -19,8 +19,9 @@ class QuicConnection {
 
   // `datagram` is a UDP payload. Most replies are sent by the next call of process_timeouts or send_datagrams.
   void receive_packet(TimePoint now, const Endpoint& source, ByteView datagram);
-  // Prefetches what receive_packet needs for a short packet.
+  // Prefetches what receive_packet needs for a short packet, or what send_datagrams needs.
   void prefetch_receive_state() const;
+  void prefetch_send_state() const;
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
 
@@ -57,6 +58,7 @@ class QuicConnection {
   };
 
   // quic_connection.cpp
+  void prefetch_common_state() const;
   [[nodiscard]] PacketSpace* find_space(EncryptionLevel level);
   [[nodiscard]] Duration get_probe_timeout() const { return rtt_.get_probe_timeout() + peer_.max_ack_delay; }
   [[nodiscard]] TimePoint get_idle_deadline() const;

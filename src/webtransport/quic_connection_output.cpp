@@ -126,7 +126,6 @@ void QuicConnection::send_path_frames(TimePoint now, const Endpoint& destination
 
 void QuicConnection::send_datagrams(TimePoint now, ByteView prefix, std::span<const ByteView> payloads) {
   if (handshake_ || payloads.empty()) return;
-  prefetch_memory(&application_.encryptor, sizeof application_.encryptor + kCacheLineSize);
   prefetch_memory(payloads[0].data(), payloads[0].size());
   if (!reserve_key_uses(now, payloads.size())) return;
   if (payloads.size() > 1) request_ack_frequency();

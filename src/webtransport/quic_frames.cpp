@@ -12,9 +12,10 @@ constexpr std::size_t kPathDataSize = 8;
 // After a failed read, the values are meaningless but stay within the input.
 class FrameReader {
  public:
-  explicit FrameReader(ByteView& input) : input_(input) {}
+  explicit FrameReader(ByteView input) : input_(input) {}
 
-  QuicFrame read_frame() {
+  // Never returns std::nullopt. The type saves its caller a copy.
+  std::optional<QuicFrame> read_frame() {
     const std::uint64_t type = read_integer();
     switch (type) {
       case QuicFrameType::kPadding:
@@ -71,6 +72,7 @@ class FrameReader {
     }
   }
 
+  [[nodiscard]] ByteView get_remaining_input() const { return input_; }
   [[nodiscard]] bool is_valid() const { return is_valid_; }
 
  private:
@@ -122,7 +124,7 @@ class FrameReader {
     return frame;
   }
 
-  ByteView& input_;
+  ByteView input_;
   bool is_valid_ = true;
 };
 
@@ -139,10 +141,11 @@ bool AckFrame::has_number(std::int64_t number) const {
   return false;
 }
 
-std::optional<QuicFrame> take_quic_frame(ByteView& input) {
+[[gnu::flatten]] std::optional<QuicFrame> take_quic_frame(ByteView& input) {
   FrameReader reader(input);
   std::optional<QuicFrame> frame = reader.read_frame();
   if (!reader.is_valid()) frame.reset();
+  input = reader.get_remaining_input();
   return frame;
 }
 

@@ -33,6 +33,8 @@ class Tunnel {
  public:
   virtual ~Tunnel() = default;
 
+  // A hint that the QUIC packets among `packets` will be received next.
+  virtual void prefetch_sessions(std::span<const Datagram> /*packets*/) const {}
   // Requires is_quic_packet.
   virtual void receive_packet(TimePoint now, const Datagram& packet) = 0;
   // Whether send_burst carries the datagrams for `destination`.
@@ -45,13 +47,15 @@ class Tunnel {
 };
 
 inline absl::InlinedVector<ByteView, kMaxBurstPacketCount + 1> list_datagrams(const Burst& burst) {
-  absl::InlinedVector<ByteView, kMaxBurstPacketCount + 1> datagrams;
+  std::size_t count = burst.message.empty() ? 0 : 1;
+  for (const PacketSelection& selection : burst.selections) count += std::popcount(selection.packets);
+  absl::InlinedVector<ByteView, kMaxBurstPacketCount + 1> datagrams(count, burst.message);
+  ByteView* datagram = datagrams.data();
   for (const PacketSelection& selection : burst.selections) {
     for (PacketMask packets = selection.packets; packets != 0; packets &= packets - 1) {
-      datagrams.push_back(selection.part->get_packets(std::countr_zero(packets), 1));
+      *datagram++ = selection.part->get_packets(std::countr_zero(packets), 1);
     }
   }
-  if (!burst.message.empty()) datagrams.push_back(burst.message);
   return datagrams;
 }
 

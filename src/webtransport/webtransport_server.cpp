@@ -67,6 +67,11 @@ class WebTransportServer::Session : private QuicObserver {
     server_.timeouts_.remove_index(index_);
   }
 
+  void prefetch_receive_state() const {
+    prefetch_own_state();
+    connection_.prefetch_receive_state();
+  }
+
   void receive_packet(TimePoint now, const Datagram& packet) {
     receive_time_ = now;
     arrival_time_ = packet.arrival_time;
@@ -76,6 +81,8 @@ class WebTransportServer::Session : private QuicObserver {
   }
 
   void send_burst(TimePoint now, const Burst& burst) {
+    prefetch_own_state();
+    connection_.prefetch_send_state();
     const auto datagrams = list_datagrams(burst);
     if (datagrams.empty()) return;
     if (proves_credential(datagrams[0])) {
@@ -88,8 +95,9 @@ class WebTransportServer::Session : private QuicObserver {
     burst_size_ = {};
     connection_.send_datagrams(now, datagram_prefix_, datagrams);
     // The server has charged the size of the same datagrams over UDP.
-    for (const ByteView datagram : datagrams) burst_size_ -= DataSize{std::ssize(datagram)} + peer_.get_header_size();
-    server_.budget_.add_burst_overhead(std::max(burst_size_, DataSize{}));
+    DataSize udp_size = peer_.get_header_size() * static_cast<int>(datagrams.size());
+    for (const ByteView datagram : datagrams) udp_size += DataSize{std::ssize(datagram)};
+    server_.budget_.add_burst_overhead(std::max(burst_size_ - udp_size, DataSize{}));
     update_timeout(now);
   }
 
@@ -118,6 +126,10 @@ class WebTransportServer::Session : private QuicObserver {
  private:
   [[nodiscard]] bool is_authenticated() const { return traffic_class_ == TrafficClass::kAuthenticated; }
 
+  void prefetch_own_state() const {
+    prefetch_memory(this, reinterpret_cast<const char*>(&connection_) - reinterpret_cast<const char*>(this));
+  }
+
   void permit_eviction(TimePoint now) {
     if (eviction_entry_) return;
     eviction_entry_ = {now, index_, compute_reporter_tag(peer_)};
@@ -145,7 +157,8 @@ class WebTransportServer::Session : private QuicObserver {
       connection_.write_stream(std::move(response));
     }
     if (!http3_.get_session_id() || !datagram_prefix_.empty()) return;
-    append_quic_integer(datagram_prefix_, get_quarter_stream_id());
+    static_assert(kMaxPeerStreamCount <= 64, "a quarter stream ID is encoded as one byte");
+    datagram_prefix_.push_back(get_quarter_stream_id());
     if (http3_.limits_coalescing()) connection_.limit_coalescing();
     server_.release_peer(receive_time_, peer_);
     // A session that has lost its address would get no reply, so its browser must reconnect.
@@ -201,7 +214,7 @@ class WebTransportServer::Session : private QuicObserver {
   std::optional<EvictionOrder::Entry> eviction_entry_;
   std::vector<QuicConnectionId> ids_;
   Http3Acceptor http3_;
-  Bytes datagram_prefix_;  // Empty until the session is accepted.
+  absl::InlinedVector<std::uint8_t, 1> datagram_prefix_;  // Empty until the session is accepted.
   QuicConnection connection_;
 };
 
@@ -212,6 +225,18 @@ WebTransportServer::WebTransportServer(const WebTransportConfig& config, TunnelO
       reset_secret_(derive_secret(config.pool_secret, "stateless reset", view_bytes(config.server_name))) {}
 
 WebTransportServer::~WebTransportServer() = default;
+
+void WebTransportServer::prefetch_sessions(std::span<const Datagram> packets) const {
+  absl::InlinedVector<QuicConnectionId, 64> ids;
+  for (const Datagram& packet : packets) {
+    const auto id = is_quic_packet(packet.payload) ? parse_destination_id(packet.payload) : std::nullopt;
+    if (id && (ids.empty() || *id != ids.back())) sessions_by_id_.prefetch(ids.emplace_back(*id));
+  }
+  for (const QuicConnectionId& id : ids) {
+    if (const auto entry = sessions_by_id_.find(id); entry != sessions_by_id_.end())
+      entry->second->prefetch_receive_state();
+  }
+}
 
 void WebTransportServer::receive_packet(TimePoint now, const Datagram& packet) {
   const std::optional<QuicConnectionId> id = parse_destination_id(packet.payload);

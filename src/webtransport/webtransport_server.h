@@ -29,6 +29,7 @@ class WebTransportServer : public Tunnel {
   WebTransportServer(const WebTransportConfig& config, TunnelOutput& output, TransportBudget& budget);
   ~WebTransportServer() override;
 
+  void prefetch_sessions(std::span<const Datagram> packets) const override;
   void receive_packet(TimePoint now, const Datagram& packet) override;
   [[nodiscard]] bool has_peer(const Endpoint& destination) const override {
     return !sessions_by_peer_.empty() && sessions_by_peer_.contains(destination);

@@ -130,6 +130,12 @@ void NodeHost::send_burst(const Burst& burst) {
   batches.send.add_burst(*socket_, burst);
 }
 
+std::uint8_t* NodeHost::find_message_slot() {
+  static_assert(kMaxSegmentedSize <= MessageSlots::kSlotSize);
+  ZeroCopyArena* arena = socket_ ? socket_->get_zero_copy_arena() : nullptr;
+  return arena != nullptr ? arena->find_message_slot() : nullptr;
+}
+
 void NodeHost::send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size) {
   if (socket_ && !send_segmented_message(*socket_, destination, datagrams, segment_size))
     ++statistics_.send_error_count;
@@ -141,16 +147,20 @@ void NodeHost::emit_event(Event event) {
 
 void NodeHost::receive_datagrams(const ViewerQueue* queue, int max_count) {
   Batches& batches = get_thread_batches();
+  // Its batch of requests and acknowledgements takes microseconds, so one clock reading suffices.
+  const bool is_connection_queue = queue != nullptr && queue == &viewer_queues_.front();
   for (int count = 0; count < max_count && socket_; count += ReceiveBatch::kMessageCapacity) {
     const TimePoint start_time = read_clock();
-    TimePoint now;
     const std::uint8_t* previous_end = nullptr;
     const auto datagrams = batches.receive.receive_datagrams(queue ? queue->socket : *socket_, max_count);
     if (server_) server_->prefetch_connections(datagrams);
+    if (tunnel_) tunnel_->prefetch_sessions(datagrams);
+    TimePoint now = read_clock();
     for (const Datagram& datagram : datagrams) {
       ++statistics_.received_datagram_count;
       // The datagrams of one coalesced message are adjacent, and arrived together.
-      if (datagram.payload.data() != previous_end) now = read_clock();
+      if (!is_connection_queue && previous_end != nullptr && datagram.payload.data() != previous_end)
+        now = read_clock();
       previous_end = datagram.payload.data() + datagram.payload.size();
       if (!tunnel_ || !tunnel_->receive_packet(now, datagram)) deliver_datagram(now, datagram);
     }

@@ -77,6 +77,8 @@ class NodeHost : public NodeOutput {
 
   void send_burst(const Burst& burst) override;
   void emit_event(Event event) override;
+  // Returns memory from which the kernel can send the next message without a copy, or null.
+  std::uint8_t* find_message_slot();
   // As in TunnelOutput.
   void send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size);
 

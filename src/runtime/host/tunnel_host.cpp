@@ -31,6 +31,11 @@ bool TunnelHost::send_burst(const Burst& burst) {
   return true;
 }
 
+std::uint8_t* TunnelHost::get_send_buffer() {
+  std::uint8_t* const slot = host_.find_message_slot();
+  return slot != nullptr ? slot : TunnelOutput::get_send_buffer();
+}
+
 void TunnelHost::send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size) {
   host_.send_segments(destination, datagrams, segment_size);
 }

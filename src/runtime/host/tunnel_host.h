@@ -16,11 +16,13 @@ class TunnelHost : private TunnelOutput {
 
   TunnelHost(NodeHost& host, const TunnelFactory& make_tunnel, DatagramHandler handle_datagram);
 
+  void prefetch_sessions(std::span<const Datagram> packets) const { tunnel_->prefetch_sessions(packets); }
   // Both return false if their argument is not for the tunnel.
   bool receive_packet(TimePoint now, const Datagram& packet);
   bool send_burst(const Burst& burst);
 
  private:
+  std::uint8_t* get_send_buffer() override;
   void send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size) override;
   void deliver_datagram(const Datagram& datagram) override { handle_datagram_(receive_time_, datagram); }
   TimePoint advance_clock(TimePoint now) { return tunnel_time_ = std::max(tunnel_time_, now); }

@@ -114,7 +114,9 @@ void SendBatch::add_datagrams(const UdpSocket& socket, const Endpoint& destinati
   if (datagrams.size() > kMaxBurstDatagramCount * segment_size)
     throw std::length_error("a message exceeds 64 datagrams");
   buffers_.push_back({const_cast<std::uint8_t*>(datagrams.data()), datagrams.size()});
-  add_message(socket, destination, buffers_.size() - 1, datagrams.size() > segment_size ? segment_size : 0, false);
+  const ZeroCopyArena* arena = socket.get_zero_copy_arena();
+  add_message(socket, destination, buffers_.size() - 1, datagrams.size() > segment_size ? segment_size : 0,
+              arena != nullptr && arena->can_pin_message(datagrams));
 }
 
 void SendBatch::add_message(const UdpSocket& socket, const Endpoint& destination, std::size_t first_buffer_index,
@@ -185,7 +187,7 @@ int SendBatch::send_bursts(UdpSocket& socket) {
       ++index;
     }
   }
-  if (ZeroCopyArena* arena = socket.get_zero_copy_arena(); arena && references_parts_) arena->reclaim_memory();
+  if (ZeroCopyArena* arena = socket.get_zero_copy_arena(); arena && message_count_ > 0) arena->reclaim_memory();
   referenced_copy_size_ = 0;
   message_count_ = 0;
   references_parts_ = false;

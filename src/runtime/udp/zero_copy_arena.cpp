@@ -50,6 +50,16 @@ const std::uint8_t* ZeroCopyArena::store_part(const Part& part) {
   return copy;
 }
 
+std::uint8_t* ZeroCopyArena::find_message_slot() {
+  if (slots_.get_free_slot() == nullptr) read_completions();
+  // splice reports no completion, so a slot could never be reused.
+  return is_splicing() ? nullptr : slots_.get_free_slot();
+}
+
+bool ZeroCopyArena::can_pin_message(ByteView message) const {
+  return message.data() == slots_.get_free_slot() && message.size() >= kMinPacketCount * kPacketSize && !is_splicing();
+}
+
 int ZeroCopyArena::send_messages(std::span<mmsghdr> messages) {
   if (is_splicing()) {
     const int count = pipe_.send_messages(descriptor_, messages);
@@ -61,6 +71,10 @@ int ZeroCopyArena::send_messages(std::span<mmsghdr> messages) {
   // EMSGSIZE: the message has too many fragments. ENOBUFS, which passes: too many messages are outstanding.
   if (count == 0 && errno == EMSGSIZE && mode_ == ZeroCopyMode::kAuto) pinning_.add_results(1, true);
   unread_count_ += count;
+  for (const mmsghdr& message : messages.first(count)) {
+    if (message.msg_hdr.msg_iov->iov_base == slots_.get_free_slot()) slots_.hold_free_slot(next_message_id_);
+    ++next_message_id_;
+  }
   return count;
 }
 
@@ -85,8 +99,15 @@ void ZeroCopyArena::read_completions() {
     for (int index = 0; index < count; ++index)
       messages[index].msg_hdr = {.msg_control = &controls[index], .msg_controllen = sizeof(Control)};
     count = recvmmsg(descriptor_, messages.data(), count, MSG_ERRQUEUE, nullptr);
-    for (int index = 0; index < count && mode_ == ZeroCopyMode::kAuto; ++index) {
-      if (const auto error = find_completion(messages[index].msg_hdr))
+    for (int index = 0; index < count; ++index) {
+      const std::optional<sock_extended_err> error = find_completion(messages[index].msg_hdr);
+      if (!error) continue;
+      // A message that a firewall or the device refuses has also taken an ID, which is not counted here. Until the
+      // queue has drained, a slot may then be reused one message early, and the receiver discards that message.
+      const bool is_latest = static_cast<std::int32_t>(error->ee_data + 1 - next_message_id_) >= 0;
+      if (is_latest) next_message_id_ = error->ee_data + 1;
+      slots_.release_slots(error->ee_info, error->ee_data);
+      if (mode_ == ZeroCopyMode::kAuto)
         pinning_.add_results(error->ee_data - error->ee_info + 1, error->ee_code == SO_EE_CODE_ZEROCOPY_COPIED);
     }
   }

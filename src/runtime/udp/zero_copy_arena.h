@@ -4,6 +4,7 @@
 
 #include "protocol/node.h"
 #include "runtime/udp/append_buffer.h"
+#include "runtime/udp/message_slots.h"
 #include "runtime/udp/splice_pipe.h"
 
 namespace braidcast {
@@ -22,6 +23,11 @@ class ZeroCopyArena {
   [[nodiscard]] bool can_store_burst(const Burst& burst) const;
   const std::uint8_t* store_part(const Part& part);
   const std::uint8_t* store_bytes(ByteView bytes) { return message_buffer_.append_bytes(bytes); }
+
+  // Returns MessageSlots::kSlotSize bytes in which to build one message, or null if the kernel would copy it anyway.
+  [[nodiscard]] std::uint8_t* find_message_slot();
+  // Whether `message` is in that slot, and should be sent from there.
+  [[nodiscard]] bool can_pin_message(ByteView message) const;
 
   // Sends the first of `messages`, whose bytes are in the arena, and returns how many.
   int send_messages(std::span<mmsghdr> messages);
@@ -52,7 +58,9 @@ class ZeroCopyArena {
   // Within a huge page, adjacent packets are one fragment of a socket buffer, also those of consecutive parts.
   AppendBuffer part_buffer_{2 * kHugePageSize};
   AppendBuffer message_buffer_{kHugePageSize};
-  int unread_count_ = 0;  // Messages since the completions were last read.
+  MessageSlots slots_;
+  std::uint32_t next_message_id_ = 0;  // The kernel numbers the MSG_ZEROCOPY messages of a socket.
+  int unread_count_ = 0;               // Messages since the completions were last read.
   // The reference keeps another part from taking the address.
   absl::flat_hash_map<const Part*, std::pair<PartPointer, const std::uint8_t*>> parts_;
 };

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include <set>
+
 #include "runtime/loop/core_count.h"
 #include "runtime/udp/receive_batch.h"
 #include "runtime/udp/send_batch.h"
@@ -108,6 +110,37 @@ TEST(SendBackendTest, AutomaticZeroCopySplicesOnLoopback) {
 TEST(SendBackendTest, RefusedBurstLeavesNoBytesInTheNext) {
   UdpSocket sender = open_sender(ZeroCopyMode::kAuto);
   EXPECT_GT(send_zero_copy_bursts(sender, true), 150);
+}
+
+TEST(SendBackendTest, MessageSlotIsReusedOnlyAfterItsCompletion) {
+  UdpSocket sender = open_sender(ZeroCopyMode::kOn);
+  const UdpSocket receiver({kLoopback});
+  send_zero_copy_bursts(sender);  // Their messages share the socket's IDs.
+  std::set<const std::uint8_t*> slots;
+  for (std::size_t round = 0; round < 3 * MessageSlots::kSlotCount; ++round) {
+    const Bytes expected = sample::generate_media(54 * 1206, round);
+    std::uint8_t* const slot = sender.get_zero_copy_arena()->find_message_slot();
+    ASSERT_NE(slot, nullptr);
+    slots.insert(slot);
+    std::ranges::copy(expected, slot);
+    EXPECT_FALSE(send_segmented_message(sender, kLoopback, {slot, expected.size()}, 1206));  // Port 0 is invalid.
+    EXPECT_TRUE(send_segmented_message(sender, receiver.get_local_endpoint(), {slot, expected.size()}, 1206));
+    ASSERT_TRUE(receive_bytes(receiver, 54) == expected);
+  }
+  EXPECT_EQ(slots.size(), 32U);  // The completions are read after that many messages.
+}
+
+TEST(SendBackendTest, MessageSlotsCompleteInAnyOrderAndAcrossAWrapOfTheIds) {
+  MessageSlots slots;
+  std::vector<const std::uint8_t*> held_slots;
+  for (std::uint32_t id = UINT32_MAX - 1; slots.get_free_slot() != nullptr; slots.hold_free_slot(id++))
+    held_slots.push_back(slots.get_free_slot());
+  slots.release_slots(UINT32_MAX, 0);
+  for (const int index : {2, 1}) {
+    ASSERT_EQ(slots.get_free_slot(), held_slots.at(index));
+    slots.hold_free_slot(100 + index);
+  }
+  EXPECT_EQ(slots.get_free_slot(), nullptr);
 }
 
 TEST(ServingThreadCountTest, FollowsTheUploadCapUpToTheCoreCount) {
