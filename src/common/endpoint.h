@@ -4,13 +4,14 @@
 #include <cstring>
 #include <optional>
 #include <string>
+#include <type_traits>
 
 #include "common/bytes.h"
 #include "common/units.h"
 
 namespace braidcast {
 
-enum class Transport : std::uint8_t {
+enum class Transport : std::uint16_t {
   kDatagram,   // UDP or WebTransport.
   kWebSocket,  // Reliable and ordered: a datagram may be late, but is lost only with its connection.
 };
@@ -48,6 +49,8 @@ struct Endpoint {
                           endpoint.port | static_cast<std::uint32_t>(endpoint.transport) << 16);
   }
 };
+
+static_assert(std::has_unique_object_representations_v<Endpoint>, "nonces hash all of its bytes");
 
 // Returns "192.0.2.1:7000" or "[2001:db8::1]:7000".
 std::string format_endpoint(const Endpoint& endpoint);
