@@ -46,15 +46,14 @@ void ClientAckPolicy::apply_request(const AckFrequencyRequest& request) {
   if (!request_ || request.sequence_number > request_->sequence_number) request_ = request;
 }
 
-void ClientAckPolicy::record_acknowledgement(TimePoint now) {
+void ClientAckPolicy::record_acknowledgement() {
   deadline_ = kNever;
-  acknowledgement_time_ = now;
   unacknowledged_count_ = 0;
 }
 
-bool ClientAckPolicy::should_bundle_acknowledgement(TimePoint now, Duration smoothed_rtt) const {
+bool ClientAckPolicy::should_bundle_acknowledgement(TimePoint now) const {
   if (deadline_ == kNever) return false;
-  return profile_ == ClientProfile::kChromium || deadline_ <= now || acknowledgement_time_ + smoothed_rtt <= now;
+  return profile_ == ClientProfile::kChromium || deadline_ <= now;
 }
 
 }  // namespace braidcast

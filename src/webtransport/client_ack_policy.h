@@ -28,18 +28,17 @@ class ClientAckPolicy {
 
   void record_packet(TimePoint arrival_time, std::int64_t packet_number, bool is_ack_eliciting, Duration min_rtt);
   void apply_request(const AckFrequencyRequest& request);
-  void record_acknowledgement(TimePoint now);
+  void record_acknowledgement();
 
   // When an ACK frame must be sent, even in a packet of its own.
   [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   // Whether a packet with other frames also carries an ACK frame.
-  [[nodiscard]] bool should_bundle_acknowledgement(TimePoint now, Duration smoothed_rtt) const;
+  [[nodiscard]] bool should_bundle_acknowledgement(TimePoint now) const;
 
  private:
   ClientProfile profile_;
   std::optional<AckFrequencyRequest> request_;
   TimePoint deadline_ = kNever;
-  TimePoint acknowledgement_time_ = kDistantPast;
   std::uint64_t unacknowledged_count_ = 0;
   std::int64_t largest_number_ = -1;
   std::optional<std::int64_t> number_after_gap_;

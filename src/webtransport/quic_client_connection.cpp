@@ -108,10 +108,10 @@ class QuicClientConnection::Implementation {
 
   [[nodiscard]] bool imitates_browser() const { return profile_ != ClientProfile::kGeneric; }
 
-  [[nodiscard]] Duration get_rtt(ngtcp2_duration ngtcp2_conn_info::*field) const {
+  [[nodiscard]] Duration get_min_rtt() const {
     ngtcp2_conn_info statistics;
     ngtcp2_conn_get_conn_info(connection_, &statistics);
-    return Duration(statistics.*field / NGTCP2_MICROSECONDS);
+    return Duration(statistics.min_rtt / NGTCP2_MICROSECONDS);
   }
 
   // ngtcp2 rejects ACK_FREQUENCY frames, so each is replaced by a PING frame and padding.
@@ -131,18 +131,18 @@ class QuicClientConnection::Implementation {
     }
   }
 
-  void prepare_acknowledgement(TimePoint now, bool is_alone) {
+  void prepare_acknowledgement(bool is_alone) {
     ack_only_count_ = is_alone ? ack_only_count_ + 1 : 0;
     if (profile_ == ClientProfile::kChromium)
       set_ping_required(connection_, static_cast<int>(is_alone && ack_only_count_ % kChromiumAcksPerPing == 0));
     schedule_acknowledgement(connection_);
-    policy_.record_acknowledgement(now);
+    policy_.record_acknowledgement();
   }
 
   // Sends stream data, acknowledgements and the handshake.
   void send_frames(TimePoint now) {
     needs_flush_ = false;
-    if (policy_.get_deadline() <= now) prepare_acknowledgement(now, true);
+    if (policy_.get_deadline() <= now) prepare_acknowledgement(true);
     ByteArray<NGTCP2_MAX_UDP_PAYLOAD_SIZE> packet;
     while (!is_closed_) {
       const auto stream = std::ranges::find_if(streams_, [](auto& each) { return each.sent_size < each.bytes.size(); });
@@ -245,7 +245,7 @@ void QuicClientConnection::receive_packet(TimePoint now, ByteView packet, TimePo
   if (status != 0) return self.close_connection(now, status);
   if (self.received_number_) {
     self.policy_.record_packet(policy_time, *self.received_number_, cancel_acknowledgement(self.connection_) != 0,
-                               self.get_rtt(&ngtcp2_conn_info::min_rtt));
+                               self.get_min_rtt());
   }
   if (!self.received_number_ || has_unsent_frames(self.connection_) != 0) self.needs_flush_ = true;
   if (was_established) {
@@ -279,8 +279,8 @@ void QuicClientConnection::write_new_stream(bool is_bidirectional, Bytes bytes) 
 
 void QuicClientConnection::send_datagram(TimePoint now, ByteView prefix, ByteView payload) {
   Implementation& self = *implementation_;
-  if (self.policy_.should_bundle_acknowledgement(now, self.get_rtt(&ngtcp2_conn_info::smoothed_rtt)))
-    self.prepare_acknowledgement(now, false);
+  if (self.policy_.should_bundle_acknowledgement(now))
+    self.prepare_acknowledgement(false);
   const std::array<ngtcp2_vec, 2> parts{{{const_cast<std::uint8_t*>(prefix.data()), prefix.size()},
                                          {const_cast<std::uint8_t*>(payload.data()), payload.size()}}};
   ByteArray<kMaxMessageSize> packet;

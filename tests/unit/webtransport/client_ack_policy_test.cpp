@@ -13,7 +13,7 @@ std::vector<int> list_acknowledged_packets(ClientAckPolicy& policy, int first, i
   for (int number = first; number <= last; ++number) {
     if (number != lost) policy.record_packet({}, number, true, 40ms);
     if (policy.get_deadline() > TimePoint{}) continue;
-    policy.record_acknowledgement({});
+    policy.record_acknowledgement();
     numbers.push_back(number);
   }
   return numbers;
@@ -24,7 +24,7 @@ TEST(ClientAckPolicyTest, ChromiumDecimatesExceptAtTheStartAndAfterAGap) {
   EXPECT_EQ(list_acknowledged_packets(policy, 0, 99).size(), 50);
   EXPECT_EQ(list_acknowledged_packets(policy, 100, 130, 112), (std::vector{109, 113, 114, 115, 116, 126}));
   EXPECT_EQ(policy.get_deadline(), TimePoint{10ms});
-  EXPECT_TRUE(policy.should_bundle_acknowledgement({}, 40ms));
+  EXPECT_TRUE(policy.should_bundle_acknowledgement({}));
 }
 
 TEST(ClientAckPolicyTest, FirefoxObeysTheLatestAckFrequencyFrame) {
@@ -33,8 +33,8 @@ TEST(ClientAckPolicyTest, FirefoxObeysTheLatestAckFrequencyFrame) {
   policy.apply_request({.sequence_number = 0, .packet_tolerance = 2});
   EXPECT_EQ(list_acknowledged_packets(policy, 0, 250, 50), std::vector{200});
   EXPECT_EQ(policy.get_deadline(), TimePoint{1s});
-  EXPECT_FALSE(policy.should_bundle_acknowledgement(TimePoint{39ms}, 40ms));
-  EXPECT_TRUE(policy.should_bundle_acknowledgement(TimePoint{40ms}, 40ms));
+  EXPECT_FALSE(policy.should_bundle_acknowledgement(TimePoint{999ms}));
+  EXPECT_TRUE(policy.should_bundle_acknowledgement(TimePoint{1s}));
 }
 
 }  // namespace
