@@ -24,14 +24,17 @@ and replaces frame `0xaf` by a PING in the decryption callback.
 
 | link | Chromium | mean bytes | Firefox without ACK_FREQUENCY | Firefox with it |
 | --- | --- | --- | --- | --- |
-| clean, 40 ms, 50 Mbit/s | 53 / 52 | 42 / 42 | 85 to 110 / 94 | |
-| clean, 10 ms, 15 Mbit/s | 84 / 95 | 38 / 38 | 204 to 215 / 94 | |
-| 5%, 150 ms | 121 / 124 | 45 / 45 | 96 to 115 / 111 | |
-| 10%, 300 ms | 192 / 196 | 55 / 59 | 120 to 130 / 132 | |
+| clean, 40 ms, 50 Mbit/s | 53 / 52 | 42 / 42 | 85 to 110 / 94 | 11 / 7 |
+| clean, 10 ms, 15 Mbit/s | 84 / 95 | 38 / 38 | 204 to 215 / 94 | 18 / 7 |
+| 5%, 150 ms | 121 / 124 | 45 / 45 | 96 to 115 / 111 | 14 / 10 |
+| 10%, 300 ms | 192 / 196 | 55 / 59 | 120 to 130 / 132 | 25 / 21 |
 
 Chromium's published rules matched at the first attempt, with no fitted value. Firefox acknowledges every second packet, but only once for each
 batch of reads, which `load` imitates as every fifth packet. That is half the true rate on the slow link. A delay of 1 ms instead of 20 ms gave 237
 there, but 124, 144 and 169 on the other links, and was reverted. The rule matters only with a seeder that sends no ACK_FREQUENCY.
+
+With ACK_FREQUENCY, I first let a request carry an ACK frame once per round trip, which gave only 5 to 16 packets. Without that, `load` still sends 4 to 11 fewer than
+Firefox. At 2 us each, that understates a Firefox viewer's cost by 2 to 4%.
 
 ## nginx
 
