@@ -279,8 +279,7 @@ void QuicClientConnection::write_new_stream(bool is_bidirectional, Bytes bytes) 
 
 void QuicClientConnection::send_datagram(TimePoint now, ByteView prefix, ByteView payload) {
   Implementation& self = *implementation_;
-  if (self.policy_.should_bundle_acknowledgement(now))
-    self.prepare_acknowledgement(false);
+  if (self.policy_.should_bundle_acknowledgement(now)) self.prepare_acknowledgement(false);
   const std::array<ngtcp2_vec, 2> parts{{{const_cast<std::uint8_t*>(prefix.data()), prefix.size()},
                                          {const_cast<std::uint8_t*>(payload.data()), payload.size()}}};
   ByteArray<kMaxMessageSize> packet;

@@ -1,24 +1,18 @@
 #include <gtest/gtest.h>
 #include <nettle/curve25519.h>
 
-#include "common/bytes.h"
+#include "protocol/crypto.h"
 
 namespace braidcast {
 namespace {
 
 using Point = ByteArray<CURVE25519_SIZE>;
 
-// curve25519_mul is the replacement, and curve25519_mul_g is Nettle's own.
-TEST(HandshakeArithmeticTest, AgreesWithNettle) {
-  for (const int byte : {0, 1, 0x80, 0xFF}) {
-    Point scalar;
-    scalar.fill(static_cast<std::uint8_t>(byte));
-    Point expected{};
-    Point actual{};
-    curve25519_mul_g(expected.data(), scalar.data());
-    curve25519_mul(actual.data(), scalar.data(), Point{9}.data());
-    EXPECT_EQ(actual, expected);
-  }
+// The first iteration of RFC 7748, Section 5.2.
+TEST(HandshakeArithmeticTest, ComputesTheTestVector) {
+  Point result{};
+  curve25519_mul(result.data(), Point{9}.data(), Point{9}.data());
+  EXPECT_EQ(format_hex(result), "422c8e7a6227d7bca1350b3e2bb7279f7897b87bb6854b783c60e80311ae3079");
 }
 
 TEST(HandshakeArithmeticTest, ReturnsZeroForAPointOfSmallOrder) {
