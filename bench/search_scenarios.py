@@ -12,7 +12,7 @@ from pathlib import Path
 from harness.environment import REPOSITORY_DIRECTORY
 from search.brief_generator import BriefScenarioGenerator
 from search.catalog_generator import CatalogScenarioGenerator
-from search.continuity_generator import ContinuityScenarioGenerator, add_feed_draws
+from search.continuity_generator import ContinuityScenarioGenerator, LateCopyScenarioGenerator, add_feed_draws
 from search.fade_generator import FadeGenerator
 from search.generator import ScenarioGenerator
 from search.link_change_generator import LinkChangeGenerator
@@ -28,7 +28,8 @@ GENERATORS = {"hostile": ScenarioGenerator, "brief": BriefScenarioGenerator, "ta
               "mass": MassFailureGenerator, "small": SmallSeederGenerator, "tight": TightRestorationGenerator,
               "repeated": RepeatedFailureGenerator, "split": SplitScenarioGenerator, "links": LinkChangeGenerator,
               "fades": FadeGenerator, "streams": StreamsScenarioGenerator, "catalog": CatalogScenarioGenerator,
-              "continuity": ContinuityScenarioGenerator, "sites": SiteScenarioGenerator}
+              "continuity": ContinuityScenarioGenerator, "copies": LateCopyScenarioGenerator,
+              "sites": SiteScenarioGenerator}
 
 
 def check_seed(arguments: argparse.Namespace, seed: int) -> SimulationResult:
@@ -68,7 +69,7 @@ def main() -> int:
                         "one takeover, one of four kinds of failure of most of the pool, "
                         "a split network with a second failure, links that change, several streams, links that fade, "
                         "failures of sites, restarts and takeovers of many streams in sites, "
-                        "or failures of publishers on looping feeds and late copies")
+                        "or failures of publishers on looping feeds, with some or only late copies")
     parser.add_argument("--vary-feeds", action="store_true",
                         help="also draw loops, still pictures, stalls, encoder restarts and late copies")
     parser.add_argument("--policy", help="fetch policy of every viewer")

@@ -5,6 +5,7 @@ from search.generator import DOWN_ACTIONS, ScenarioGenerator, Table
 SITES = ("east", "west")
 INTERRUPTIONS = ("stall", "restart")
 LIVE_FEED_KEYS = ("standby_feed", "standby_offset_ms")
+MAX_COPY_LAG_MS = 12000
 # Late enough that a standby with a late copy can have measured its delay, or early enough that it cannot.
 FIRST_FAULT_RANGES_S = ((0.3, 4), (4, 14), (26, 32))
 
@@ -96,4 +97,22 @@ class ContinuityScenarioGenerator(ScenarioGenerator):
             scenario["stream"]["input"] = "file"
             scenario["encoder"] = [period for period in scenario["encoder"] if period["action"] not in INTERRUPTIONS]
             scenario["publisher"] = {key: value for key, value in publisher.items() if key not in LIVE_FEED_KEYS}
+        return scenario
+
+
+class LateCopyScenarioGenerator(ContinuityScenarioGenerator):
+    """Every standby has a copy with an undeclared delay of up to 12 s, which on half of the loops is whole iterations."""
+
+    def generate_publisher(self) -> Table:
+        return {"site": SITES[0], "input_queue_s": self.random.choice([0, 8]), "keeps_state": self.draw_flag(0.5),
+                "standby": True, "standby_site": SITES[1]}
+
+    def generate_scenario(self) -> Table:
+        scenario = super().generate_scenario()
+        scenario["stream"].pop("input", None)
+        offset_ms = self.random.randint(0, MAX_COPY_LAG_MS)
+        period_ms = round(1000 * sum(period.get("period_s", 0) for period in scenario["encoder"]))
+        if 0 < period_ms <= MAX_COPY_LAG_MS and self.draw_flag(0.5):
+            offset_ms = min(max(offset_ms // period_ms, 1) * period_ms + self.random.randint(0, 300), MAX_COPY_LAG_MS)
+        scenario["publisher"]["standby_offset_ms"] = offset_ms * self.random.choice([1, -1])
         return scenario

@@ -76,6 +76,11 @@ Duration compute_interval(const Commit& played, const Commit& candidate, Duratio
   return ingest_step - candidate.ingest_delay + played.ingest_delay - played.duration;
 }
 
+LagRange get_lag_range(const Commit& played, const Commit& candidate) {
+  const bool is_one_path = played.descriptor.epoch == candidate.descriptor.epoch;
+  return is_one_path || played.flags.is_delay_declared || candidate.flags.is_delay_declared ? kKnownLag : kUnknownLag;
+}
+
 Transition classify_by_clocks(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step) {
   // The time at which a file is read says nothing about its content.
   if (!ingest_step || played.file_fingerprint != 0 || candidate.file_fingerprint != 0)
@@ -85,11 +90,9 @@ Transition classify_by_clocks(const Commit& played, const Commit& candidate, std
   const std::optional<Duration> step =
       is_other_feed ? std::nullopt : compute_timestamp_step(played, candidate.end_timestamp, candidate.duration);
   const Duration interval = compute_interval(played, candidate, *ingest_step);
-  // The sides of a split have never compared their feeds, and those of a loop have no timestamps to show a late copy.
-  const bool is_delay_unknown = !step && !is_other_feed &&
-                                candidate.descriptor.timeline != played.descriptor.timeline &&
-                                !begins_after_segment(played, candidate, ingest_step);
-  std::optional<Gap> gap = measure_unproven_gap(interval, step, is_delay_unknown ? kMaxCopyLag : kDatingTolerance);
+  LagRange lags = get_lag_range(played, candidate);
+  if (is_other_feed) lags.max = std::clamp(interval, kDatingTolerance, lags.max);
+  std::optional<Gap> gap = measure_unproven_gap(played, interval, step, lags);
   if (!gap) return {Kind::kPossibleRepeat};
   if (candidate.descriptor.timeline != played.descriptor.timeline &&
       begins_after_segment(played, candidate, ingest_step)) {
@@ -128,9 +131,10 @@ Transition classify_within_timeline(const Commit& played, const Commit& candidat
   if (distance < 0s || (gap.min_duration < 0s && (!is_ordered || played.flags.is_end_of_stream)))
     return {Kind::kPossibleRepeat};
   // A successor that could not date its predecessor leaves the maximum to the viewer's clock.
-  if (!gap.max_duration && ingest_step && played.file_fingerprint == 0 && candidate.file_fingerprint == 0)
-    gap.max_duration =
-        std::max(compute_interval(played, candidate, *ingest_step) + kDatingTolerance, distance + error.max_deficit);
+  if (!gap.max_duration && ingest_step && played.file_fingerprint == 0 && candidate.file_fingerprint == 0) {
+    const Duration limit = compute_interval(played, candidate, *ingest_step) - get_lag_range(played, candidate).min;
+    gap.max_duration = std::max(by_clocks.gap.max_duration.value_or(limit), distance + error.max_deficit);
+  }
   if (!is_descendant && by_clocks.gap.min_duration <= distance && by_clocks.gap.max_duration >= distance) {
     gap.min_duration = std::max(gap.min_duration, by_clocks.gap.min_duration);
     gap.max_duration = std::min(gap.max_duration.value_or(Duration::max()), by_clocks.gap.max_duration.value());
@@ -167,15 +171,23 @@ bool begins_next_stream(const Commit& played, const Commit& candidate, std::opti
          (played.flags.is_end_of_stream || (candidate.file_fingerprint != 0 && candidate.run != played.run));
 }
 
-std::optional<Gap> measure_unproven_gap(Duration interval, std::optional<Duration> timestamp_step, Duration tolerance) {
+std::optional<Gap> measure_unproven_gap(const Commit& earlier, Duration interval,
+                                        std::optional<Duration> timestamp_step, LagRange lags) {
   const Duration lag = timestamp_step ? abs(interval - *timestamp_step) : Duration::max();
-  // Timestamps that agree with the clocks give the order within the tolerance.
-  if (interval < tolerance && (lag > kDatingTolerance || tolerance > kDatingTolerance)) return std::nullopt;
-  if (lag > kMaxCopyLag + kDatingTolerance) return Gap{interval, interval - tolerance, interval + tolerance};
-  // It may be a copy with an undeclared delay, so the bounds cover both measurements.
-  if (timestamp_step < -kCutTolerance) return std::nullopt;
-  const Duration step = timestamp_step < kCutTolerance ? 0s : timestamp_step.value();
-  return Gap{step, std::clamp<Duration>(interval - tolerance, 0s, step), std::max(interval + tolerance, step)};
+  // Regular timestamps would show any late copy. If they agree with the clocks, they give the order too.
+  const bool is_regular = !earlier.flags.has_irregular_timestamps;
+  if (lag <= kDatingTolerance && (is_regular || lags.max <= kDatingTolerance)) {
+    if (is_regular) lags = kKnownLag;
+  } else if (interval < (is_regular ? kDatingTolerance : lags.max)) {
+    return std::nullopt;
+  }
+  Duration estimate = interval;
+  if (lag <= kUnknownLag.max) {
+    if (timestamp_step < -kCutTolerance) return std::nullopt;
+    estimate = timestamp_step < kCutTolerance ? 0s : timestamp_step.value();
+  }
+  return Gap{estimate, std::clamp<Duration>(interval - lags.max, 0s, estimate),
+             std::max(interval - lags.min, estimate)};
 }
 
 std::optional<Duration> compute_timestamp_step(const Commit& earlier, MediaTimestamp end_timestamp, Duration duration) {

@@ -2,16 +2,30 @@
 // offset alone. Positions, clocks and timestamps only measure gaps, or show that media might repeat.
 #pragma once
 
+#include <algorithm>
+
 #include "protocol/records.h"
 
 namespace braidcast {
 
 // Two publishers date the same media within this time, once each has subtracted its feed's delay.
 inline constexpr Duration kDatingTolerance = 750ms;
-// The longest undeclared delay between two copies of a feed that does not loop. It exceeds the longest SRT latency.
+// The longest undeclared delay between two copies of a feed. It exceeds the longest SRT latency.
 inline constexpr Duration kMaxCopyLag = 12s;
 // Segments without a frame shift positions by a millisecond each. This is below half a frame.
 inline constexpr Duration kCutTolerance = 5ms;
+
+// By how much one publisher's broadcast times may be later than another's for the same media.
+struct LagRange {
+  Duration min{};
+  Duration max{};
+
+  [[nodiscard]] bool covers_window(Duration lag, Duration radius) const {
+    return min < lag - radius && max > lag + radius;
+  }
+};
+inline constexpr LagRange kKnownLag{-kDatingTolerance, kDatingTolerance};
+inline constexpr LagRange kUnknownLag{-kMaxCopyLag - kDatingTolerance, kMaxCopyLag + kDatingTolerance};
 
 struct Transition {
   enum class Kind : std::uint8_t {
@@ -39,10 +53,17 @@ Duration estimate_distance(const Commit& played, const Commit& candidate, std::o
 // Whether the whole timeline of `candidate` follows that of `played`, so that its media counts from its start.
 bool begins_next_stream(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step);
 
-// Measures the gap between two points of live media that no common bytes relate. `interval` is the difference of their
-// broadcast times, with an error of up to `tolerance`. Returns std::nullopt if the second may precede the first.
-std::optional<Gap> measure_unproven_gap(Duration interval, std::optional<Duration> timestamp_step,
-                                        Duration tolerance = kDatingTolerance);
+// Measures the gap from the end of `earlier` to a point of live media that no common bytes relate to it. `interval` is
+// the difference of their broadcast times. The bounds are true for each of `lags`. Returns std::nullopt if that point
+// may precede the end of `earlier`.
+std::optional<Gap> measure_unproven_gap(const Commit& earlier, Duration interval,
+                                        std::optional<Duration> timestamp_step, LagRange lags);
+
+// An input that begins at a segment's first frame may still lack the tables before it.
+constexpr bool may_differ_by_tables(std::size_t size, std::size_t other_size) {
+  constexpr std::size_t kMaxTableSize = std::size_t{8} * 188;
+  return size != other_size && std::max(size, other_size) - std::min(size, other_size) <= kMaxTableSize;
+}
 
 // The time by the timestamps from the end of `earlier` to the start of a segment, if both have one.
 std::optional<Duration> compute_timestamp_step(const Commit& earlier, MediaTimestamp end_timestamp, Duration duration);

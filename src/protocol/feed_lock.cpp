@@ -1,66 +1,81 @@
 #include "protocol/feed_lock.h"
 
 #include <algorithm>
-#include <iterator>
 
 namespace braidcast {
+namespace {
 
-using Evidence = FeedLock::Evidence;
+using enum FeedLock::Evidence;
 
-Duration FeedLock::get_max_omission() const {
-  if (evidence == Evidence::kProven) return 0s;
-  return lag + kDatingTolerance + (evidence == Evidence::kTentative ? 0s : kMaxCopyLag);
-}
-
-std::optional<FeedLock> update_lock(std::optional<FeedLock> lock, const Commit& commit, const SearchResult& result) {
-  if (lock && (lock->run != commit.run || result.contradicts_lock)) lock.reset();
-  if (lock && lock->evidence == Evidence::kProven) return lock;
-
-  const auto make_lock = [&](Evidence evidence, const Match& match) {
-    return FeedLock{commit.run, evidence, match.offset - commit.offset, match.input_run, match.lag};
-  };
-  const auto covers_window = [&](Duration lag) { return result.min_lag < -lag && result.max_lag > lag; };
-  const std::vector<Match>& matches = result.matches;
-  if (matches.size() == 1 && covers_window(kMaxCopyLag)) return make_lock(Evidence::kProven, matches[0]);
-  // The declared delay is known to be too short, so a match near it is an earlier iteration of a loop.
-  if (lock && lock->evidence == Evidence::kDelayed && lock->lag > 0s) return lock;
-
-  std::vector<Match> near_matches;
-  std::ranges::copy_if(matches, std::back_inserter(near_matches),
-                       [](const Match& match) { return abs(match.lag) <= kDatingTolerance; });
-  if (near_matches.size() == 1 && covers_window(kDatingTolerance)) return make_lock(Evidence::kProven, near_matches[0]);
-  // This search may have yet to reach the match of an earlier one.
-  const bool is_lock_near = lock && lock->evidence == Evidence::kTentative && abs(lock->lag) <= kDatingTolerance;
-  if (is_lock_near && (near_matches.empty() || near_matches.back().offset <= commit.offset + lock->displacement))
-    return lock;
-  if (!near_matches.empty()) return make_lock(Evidence::kTentative, near_matches.back());
-
-  // After a loop, an early match may be an earlier iteration of a copy that has yet to deliver the segment.
-  if (matches.empty() || (lock && lock->evidence == Evidence::kAmbiguous && matches.back().lag < 0s)) return lock;
-  if (covers_window(kDatingTolerance))
-    return make_lock(matches.size() == 1 ? Evidence::kDelayed : Evidence::kAmbiguous, matches.back());
-  if (lock) return lock;
-  // If the feed loops, the segment's own iteration is in the missing input, and an earlier one would repeat media.
-  if (matches.size() > 1 || matches[0].lag < 0s) return std::nullopt;
-  return make_lock(Evidence::kTentative, matches[0]);
-}
-
-std::optional<FeedLock> restrict_lock_to_loop(std::optional<FeedLock> lock,
-                                              const std::optional<FeedLock>& previous_lock, const Commit& commit,
-                                              const SearchResult& result, Duration period) {
-  // A late lock from before the loop keeps its iteration.
-  if (lock && lock == previous_lock && lock->lag > 0s) return lock;
-  if (lock && lock->evidence == Evidence::kDelayed) lock->evidence = Evidence::kAmbiguous;
-  // The window has several iterations, of which a search may find only some.
-  if (lock && lock != previous_lock && lock->evidence != Evidence::kAmbiguous && period <= 2 * kDatingTolerance)
-    return std::nullopt;
-  if (lock && (lock->evidence != Evidence::kTentative || abs(lock->lag) <= kDatingTolerance)) return lock;
-  for (const Match& match : result.matches) {
-    const Duration phase = abs(match.lag) % period;
-    if (std::min(phase, period - phase) > kDatingTolerance)
-      return FeedLock{.run = commit.run, .evidence = Evidence::kAmbiguous, .lag = match.lag};
+// Adds the matches that the previous commit could not refute, because its bytes would precede their run of the input.
+void add_alignments(FeedLock& lock, const SearchResult& result, const Commit& commit, std::uint64_t previous_offset) {
+  const auto get_order = [](const Alignment& each) { return static_cast<std::int64_t>(each.displacement); };
+  for (const Alignment& match : result.matches) {
+    const bool was_compared = commit.offset + match.displacement - match.input_run >= commit.offset - previous_offset;
+    if (!was_compared && (!lock.is_exact() || match.input_run == lock.get_latest().input_run) &&
+        std::ranges::count(lock.alignments, match.displacement, &Alignment::displacement) == 0)
+      lock.alignments.insert(std::ranges::upper_bound(lock.alignments, get_order(match), {}, get_order), match);
   }
-  return std::nullopt;
+}
+
+// Whether only a loop that has yet to repeat could hide another alignment than `alignment`.
+bool is_unique(const Alignment& alignment, const Commit& commit, const SearchResult& result,
+               const LockContext& context) {
+  if (result.covered_lags.covers_window(0s, kUnknownLag.max)) return true;
+  if (context.is_looping || !result.covered_lags.covers_window(0s, kDatingTolerance)) return false;
+  if (alignment.displacement == 0 && commit.run == commit.descriptor.timeline)
+    return true;  // Both inputs have one first byte.
+  if (abs(alignment.lag) > kDatingTolerance) return context.regular_duration > abs(alignment.lag) + kUnknownLag.max;
+  return !commit.flags.has_irregular_timestamps || context.max_lag <= kDatingTolerance;
+}
+
+}  // namespace
+
+std::optional<FeedLock> update_lock(std::optional<FeedLock> lock, const Commit& commit, const SearchResult& result,
+                                    const LockContext& context) {
+  if (lock ? lock->evidence == kProven : result.matches.empty()) return lock;
+  const bool is_new = !lock;
+  FeedLock updated = std::move(lock).value_or(FeedLock{.alignments = result.matches});
+  // The tables of a segment without a frame recur in any feed.
+  if (commit.duration >= kCutTolerance)
+    add_alignments(updated, result, commit, context.previous_offset.value_or(commit.offset));
+  std::vector<Alignment>& alignments = updated.alignments;
+  if (updated.evidence == kUnique) {
+    updated.unique_duration += commit.duration;
+    if (alignments.size() > 1) return FeedLock{kTentative, alignments};
+    if (updated.unique_duration > kUnknownLag.max - kUnknownLag.min) updated.evidence = kProven;
+    return updated;
+  }
+  if (const std::optional<Duration> lag = context.known_lag) {
+    const auto near = std::find_if(alignments.rbegin(), alignments.rend(),
+                                   [&](const Alignment& each) { return abs(each.lag - *lag) <= kDatingTolerance; });
+    if (near != alignments.rend()) {
+      // The window holds several iterations of a shorter loop, of which a search may find only some.
+      const auto is_close = [&](const Alignment& each) { return abs(each.lag - near->lag) <= 2 * kDatingTolerance; };
+      const bool is_proven = result.covered_lags.covers_window(*lag, kDatingTolerance) &&
+                             std::ranges::count_if(result.matches, is_close) == 1;
+      return FeedLock{is_proven ? kProven : kTentative, {*near}};
+    }
+    // These are other iterations.
+    const bool may_loop =
+        commit.flags.has_irregular_timestamps && !result.covered_lags.covers_window(*lag, kDatingTolerance);
+    if (is_new && (context.is_looping || may_loop)) return std::nullopt;
+  }
+  const bool has_matched =
+      std::ranges::count(result.matches, alignments.front().displacement, &Alignment::displacement) > 0;
+  if (alignments.size() == 1 && has_matched && is_unique(alignments.front(), commit, result, context))
+    updated.evidence = kUnique;
+  return updated;
+}
+
+Duration limit_lag(Duration max_lag, const SearchResult& result) {
+  if (result.covered_lags.max < max_lag) return max_lag;
+  Duration lag = result.covered_lags.min;
+  // Arrival times vary, so the match that has set `max_lag` may be slightly above it here.
+  for (const Alignment& match : result.matches) {
+    if (match.lag <= max_lag + kDatingTolerance) lag = std::max(lag, match.lag);
+  }
+  return std::min(lag, max_lag);
 }
 
 }  // namespace braidcast

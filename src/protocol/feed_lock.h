@@ -1,5 +1,5 @@
 // Decides where a live input has the bytes of a published run, and whether that is proven. Equal bytes alone prove
-// nothing, because a feed may loop.
+// nothing, because a feed may loop, so a lock keeps every alignment that no comparison has refuted.
 #pragma once
 
 #include <vector>
@@ -11,51 +11,50 @@ namespace braidcast {
 // Counts the bytes of one publisher's input.
 using InputOffset = std::uint64_t;
 
-// An occurrence of a published segment in the input.
-struct Match {
-  InputOffset offset = 0;
-  InputOffset input_run = 0;  // The offset since which the input has had no gap.
-  Duration lag{};             // Its broadcast time at this publisher minus that of the commit.
-
-  bool operator==(const Match&) const = default;
+// A relation between a run and the input under which a published segment has matched.
+struct Alignment {
+  std::uint64_t displacement = 0;  // The input's offset minus the run's, modulo 2^64.
+  InputOffset input_run = 0;       // The offset since which the input has had no gap.
+  Duration lag{};                  // The segment's broadcast time at this publisher minus that of its commit.
 };
 
 // What a search of the input for one commit has found so far.
 struct SearchResult {
-  std::vector<Match> matches;  // By ascending offset, up to a lag of about kMaxCopyLag in both directions.
-  Duration min_lag{};          // Between these two, the input has no gap and no further match.
-  Duration max_lag{};
-  bool contradicts_lock = false;  // The input has other bytes at the locked offset, or a gap before their end.
+  std::vector<Alignment> matches;  // Those within kUnknownLag, by ascending lag.
+  LagRange covered_lags;           // There, the input has no gap and no further match.
 };
 
 struct FeedLock {
   enum class Evidence : std::uint8_t {
-    kProven,     // The only match in a window that must contain the segment.
-    kTentative,  // The input lacks part of the window of kDatingTolerance, or has several matches in it.
-    kDelayed,    // That window has no match, so the declared delay is wrong. There is one outside it so far.
-    kAmbiguous,  // There are several outside it, and `displacement` is void.
+    kTentative,  // Another alignment may be the true one.
+    kUnique,     // There is one, and no loop has shown. Later input may still show one.
+    kProven,
   };
 
-  RunId run = 0;
-  Evidence evidence = Evidence::kProven;
-  std::uint64_t displacement = 0;  // The input's offset minus the run's, modulo 2^64.
-  InputOffset input_run = 0;
-  Duration lag{};
+  Evidence evidence = Evidence::kTentative;
+  std::vector<Alignment> alignments;  // By ascending lag, and never empty.
+  Duration unique_duration{};         // Of the commits that were compared with kUnique.
 
-  // The most that a successor omits by continuing at `displacement`. Each lock is the latest candidate, so it repeats
-  // nothing.
-  [[nodiscard]] Duration get_max_omission() const;
-  bool operator==(const FeedLock&) const = default;
+  // No other known alignment repeats less.
+  [[nodiscard]] const Alignment& get_latest() const { return alignments.back(); }
+  [[nodiscard]] bool is_exact() const { return evidence != Evidence::kTentative; }
 };
 
-// Returns the lock on the run of `commit`. `lock` is the result for the previous known commit of that run.
-std::optional<FeedLock> update_lock(std::optional<FeedLock> lock, const Commit& commit, const SearchResult& result);
+// What the commits before one imply for it.
+struct LockContext {
+  std::optional<Duration> known_lag;             // Declared, or measured by an exact lock.
+  std::optional<std::uint64_t> previous_offset;  // Of the previous known commit of its run.
+  Duration regular_duration{};                   // For how long the known timestamps have had no jump.
+  Duration max_lag = kUnknownLag.max;            // See limit_lag.
+  bool is_looping = false;
+};
 
-// Corrects the result `lock` of update_lock for a stream whose commits repeat after `period`. A match outside the
-// window may then be any iteration, so it only tests the declared delay. `previous_lock` was the argument of
-// update_lock.
-std::optional<FeedLock> restrict_lock_to_loop(std::optional<FeedLock> lock,
-                                              const std::optional<FeedLock>& previous_lock, const Commit& commit,
-                                              const SearchResult& result, Duration period);
+// Returns the lock on the run of `commit`. `lock` is the result for the previous known commit of that run, without the
+// alignments at which the input has other bytes than `commit` or a gap.
+std::optional<FeedLock> update_lock(std::optional<FeedLock> lock, const Commit& commit, const SearchResult& result,
+                                    const LockContext& context);
+
+// Lowers an upper bound on the lag of a copy to the highest lag that `result` does not refute.
+Duration limit_lag(Duration max_lag, const SearchResult& result);
 
 }  // namespace braidcast

@@ -16,6 +16,9 @@ struct SegmentFlags {
   bool is_end_of_stream = false;
   bool is_video_paused = false;  // Its keyframe is that of another stream, so it is no start for the video.
   bool is_unverified = false;    // Its transport cannot show every loss, as with plain UDP.
+  // Its feed's timestamps have stopped or jumped within the longest lag of a copy, so they cannot show one.
+  bool has_irregular_timestamps = false;
+  bool is_delay_declared = false;  // An operator has stated the delay of its feed.
 
   bool operator==(const SegmentFlags&) const = default;
 };

@@ -169,7 +169,8 @@ void WireWriter::write_commit(const Commit& commit) {
   write_u32(static_cast<std::uint32_t>(commit.ingest_delay.count()));
   write_u32(commit.head_digest);
   const bool has_error = commit.position_error != PositionError{};
-  write_u8(pack_flags(commit.flags.is_unverified, has_error, commit.file_fingerprint != 0, commit.broadcast_id != 0));
+  write_u8(pack_flags(commit.flags.is_unverified, has_error, commit.file_fingerprint != 0, commit.broadcast_id != 0,
+                      commit.flags.has_irregular_timestamps, commit.flags.is_delay_declared));
   if (has_error) {
     write_short_duration(*this, commit.position_error.max_excess);
     write_short_duration(*this, commit.position_error.max_deficit);
@@ -213,7 +214,8 @@ Commit WireReader::read_commit() {
   bool has_error = false;
   bool is_file = false;
   bool is_named = false;
-  read_flags(commit.flags.is_unverified, has_error, is_file, is_named);
+  read_flags(commit.flags.is_unverified, has_error, is_file, is_named, commit.flags.has_irregular_timestamps,
+             commit.flags.is_delay_declared);
   if (has_error) commit.position_error = {read_short_duration(*this), read_short_duration(*this), read_u16()};
   if (is_file) commit.file_fingerprint = read_u64();
   if (is_named) commit.broadcast_id = read_u32();

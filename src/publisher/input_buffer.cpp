@@ -15,6 +15,7 @@ constexpr Duration kMinSegmentDuration = 1ms;
 constexpr std::size_t kMinTimedSegmentCount = 128;
 // A later end of a segment, counted from its last chunk, is that of a timeout or of a pause of the process.
 constexpr Duration kMaxFinishDelay = 250ms;
+constexpr Duration kMaxTimestampError = 100ms;
 
 }  // namespace
 
@@ -52,6 +53,12 @@ void InputBuffer::finish_segment(TimePoint now, SegmentFlags flags, Duration dur
     return segments_.pop_back();
   }
   segment.finish_time = std::min(now, segment.arrivals.back().time + kMaxFinishDelay);
+  const std::optional<Duration> step =
+      compute_timestamp_step({.end_timestamp = last_timestamp_}, end_timestamp, duration);
+  const Duration gap_duration = segment.gap.value_or(kNoGap).duration;
+  if (step ? split_duration == 0s && abs(*step - gap_duration) > kMaxTimestampError
+           : end_timestamp == 0 && duration >= kCutTolerance)
+    record_timestamp_jump();
   // Timestamps that stand still measure no gap.
   if (std::exchange(last_timestamp_, end_timestamp) != end_timestamp || duration < kCutTolerance)
     segment.end_timestamp = end_timestamp;

@@ -52,6 +52,7 @@ class InputBuffer {
   void append_media(TimePoint ingest_time, ByteView media);
   void finish_segment(TimePoint now, SegmentFlags flags, Duration duration, MediaTimestamp end_timestamp);
   void add_gap(const Gap& gap, Junction junction);
+  void record_timestamp_jump() { regular_position_ = get_finished_position() + kUnknownLag.max; }
   // Adds a cut at `offset`, which has media time `position`, unless there is one.
   void split_segment(InputOffset offset, Duration position);
   // Moves the end of the stream to an empty segment, unless it is in one. Requires has_ended.
@@ -77,6 +78,10 @@ class InputBuffer {
   [[nodiscard]] bool has_ended() const { return !segments_.empty() && segments_.back().flags.is_end_of_stream; }
   // The first segment with an end timestamp, or null.
   [[nodiscard]] const InputSegment* find_timestamped_segment() const;
+  // Whether the timestamps have stopped or jumped within the longest lag of a copy.
+  [[nodiscard]] bool follows_timestamp_jump(const InputSegment& segment) const {
+    return segment.position < regular_position_;
+  }
   [[nodiscard]] bool contains_range(InputOffset offset, std::size_t size) const;
   // Whether the first bytes of `commit` are at `offset`.
   [[nodiscard]] bool has_head(const MacKey& key, const Commit& commit, InputOffset offset) const;
@@ -92,6 +97,7 @@ class InputBuffer {
   std::optional<Gap> gap_;  // This and the next are of the next segment.
   Junction junction_ = Junction::kSameRun;
   MediaTimestamp last_timestamp_ = 0;
+  Duration regular_position_{};
   Duration split_duration_{};  // Of what was split off the segment that the input has yet to finish.
 };
 

@@ -256,6 +256,7 @@ bool InputSequencer::resume_stream(TimePoint now) {
   const bool has_previous = continues_timeline || (commit != nullptr && commit->flags.is_end_of_stream);
   const bool is_restart = std::exchange(resume_offset_, point->offset) == point->offset;
   offset_ = succession_offset_ = point->offset;
+  if (point->is_irregular) buffer_.record_timestamp_jump();
   // A new timeline includes a gap at the very start of the input.
   const InputSegment& segment = *buffer_.find_segment(point->offset);
   const Gap gap = point->gap.value_or(point->offset == 0 ? segment.gap.value_or(kNoGap) : kNoGap);
@@ -318,7 +319,9 @@ void InputSequencer::set_backlog_delay(TimePoint now, const Succession& point) {
   const TimePoint arrival_time = segment.get_ingest_time();
   wait_start_time_ = std::max(wait_start_time_, arrival_time);
   const bool is_overdue = !config_.file && arrival_time < get_min_ingest_time(now);
-  backlog_delay_ = is_overdue ? std::min(now - wait_start_time_, kMaxCopyLag) : 0s;
+  // Without regular timestamps, the comparison takes so long that the stream must return to the live edge.
+  const bool keeps_backlog = !point.is_irregular || !predecessor_.value().commit.flags.has_irregular_timestamps;
+  backlog_delay_ = is_overdue && keeps_backlog ? std::min(now - wait_start_time_, kMaxCopyLag) : 0s;
   const auto raise_delay = [&](Duration delay) {
     if (delay <= backlog_delay_) return;
     backlog_delay_ = std::min(delay, kMaxCopyLag);
@@ -375,7 +378,11 @@ void InputSequencer::open_segment(TimePoint now, const InputSegment& segment) {
 void InputSequencer::finish_segment(TimePoint now, const InputSegment& segment) {
   const TimePoint finish_time = std::min(std::max(remove_input_lag(segment.finish_time), ingest_time_), now);
   // The timestamps of a loop would measure a gap without its whole iterations.
-  pipeline_.finish_segment(finish_time, segment, tracker_.find_loop_period() ? 0 : segment.end_timestamp);
+  const bool is_looping = tracker_.is_looping();
+  SegmentFlags flags = segment.flags;
+  flags.has_irregular_timestamps = !config_.file && (is_looping || buffer_.follows_timestamp_jump(segment));
+  flags.is_delay_declared = config_.declared_feed_delay.has_value();
+  pipeline_.finish_segment(finish_time, segment, flags, is_looping ? 0 : segment.end_timestamp);
   pending_locations_[pipeline_.get_next_segment() - 1] = {
       {segment.get_end_offset(), position_offset_, ingest_time_}, offer_time_, segment.input_run};
   // The last segment may be empty.

@@ -4,15 +4,15 @@
 
 namespace braidcast {
 
-void PublishedRanges::add_match(const Commit& commit, const FeedLock& lock) {
-  const InputOffset offset = commit.offset + lock.displacement;
+void PublishedRanges::add_match(const Commit& commit, const Alignment& alignment) {
+  const InputOffset offset = commit.offset + alignment.displacement;
   // A file's run that is named after its first segment may have begun at any offset.
   const bool starts_at_zero =
       commit.file_fingerprint == 0 || commit.run < commit.descriptor.timeline || commit.run > commit.descriptor.segment;
   const InputOffset begin_offset =
-      starts_at_zero ? std::max(offset - std::min(offset, commit.offset), lock.input_run) : offset;
-  Range& range =
-      ranges_.try_emplace({commit.run, lock.displacement}, Range{begin_offset, begin_offset, offset}).first->second;
+      starts_at_zero ? std::max(offset - std::min(offset, commit.offset), alignment.input_run) : offset;
+  Range& range = ranges_.try_emplace({commit.run, alignment.displacement}, Range{begin_offset, begin_offset, offset})
+                     .first->second;
   if (begin_offset < range.begin_offset) range.begin_offset = range.playable_offset = begin_offset;
   range.end_offset = std::max(range.end_offset, offset + commit.media_size);
   range.has_first_commit |= commit.previous_digest == 0;
@@ -49,7 +49,8 @@ PublishedRanges::Shortfall PublishedRanges::compute_shortfall(InputOffset end_of
   for (const auto& [key, range] : ranges_) ranges.push_back(range);
   std::ranges::sort(ranges, {}, &Range::begin_offset);
   InputOffset offset = std::min(start_offset_, ranges.empty() ? UINT64_MAX : ranges.front().begin_offset);
-  for (const auto& [commit, lock] : own_commits_) offset = std::min(offset, commit.offset + lock.displacement);
+  for (const auto& [commit, alignment] : own_commits_)
+    offset = std::min(offset, commit.offset + alignment.displacement);
   if (offset == UINT64_MAX) return {discarded_offset_};
   // Viewers begin a stream at its first keyframe.
   if (!ranges.empty() && ranges.front().begin_offset == offset) ranges.front().playable_offset = offset;

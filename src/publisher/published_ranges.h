@@ -15,10 +15,12 @@ class PublishedRanges {
     std::uint64_t unconfirmed_size = 0;  // Commits that this publisher lacks may have these.
   };
 
-  // The input has the bytes of `commit` at the offset of `lock`.
-  void add_match(const Commit& commit, const FeedLock& lock);
+  // The input has the bytes of `commit` at the offset of `alignment`.
+  void add_match(const Commit& commit, const Alignment& alignment);
   // It counts once the seeders have confirmed it, or another publisher has continued from it.
-  void add_own_commit(const Commit& commit, const FeedLock& lock) { own_commits_.emplace_back(commit, lock); }
+  void add_own_commit(const Commit& commit, const Alignment& alignment) {
+    own_commits_.emplace_back(commit, alignment);
+  }
   void confirm_own_commits(SegmentNumber epoch, SegmentNumber last_segment);
   // For each known commit of any input.
   void add_commit(const Commit& commit);
@@ -39,7 +41,7 @@ class PublishedRanges {
   };
 
   std::map<std::pair<RunId, std::uint64_t>, Range> ranges_;  // By run and displacement.
-  std::vector<std::pair<Commit, FeedLock>> own_commits_;
+  std::vector<std::pair<Commit, Alignment>> own_commits_;
   InputOffset start_offset_ = UINT64_MAX;
   InputOffset discarded_offset_ = 0;
   bool is_end_missing_ = false;  // An empty end marker follows a gap.

@@ -47,7 +47,8 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
                     config.is_input_finite,
                     config.file,
                     config.is_standby,
-                    config.broadcast_id},
+                    config.broadcast_id,
+                    config.feed_delay},
       clock_offset_(config.unix_time_offset),
       output_(output),
       signer_(derive_signer(config.key)),
@@ -73,9 +74,7 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
       pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_,
                 config.saved_discontinuity_count, output),
       mirror_(derive_seeder_key(config.key), derive_secret(config.entropy, "mirror"), server_,
-              sequencer_.get_tracker()),
-      declared_feed_delay_(config.feed_delay) {
-  set_input_transport(true, 0s);
+              sequencer_.get_tracker()) {
   if (config.key.certificate)
     announcer_.emplace(config.key, config.entropy, config.advertised_endpoint, server_, output)
         .set_seeders(config.seeders);

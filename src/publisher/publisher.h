@@ -182,7 +182,6 @@ class Publisher : public Node {
   TimePoint next_renewal_time_ = kDistantPast;
   TimePoint standby_time_ = kDistantPast;  // When it was last on standby.
   InputState input_;
-  std::optional<Duration> declared_feed_delay_;
   bool is_input_verified_ = true;
   std::string feed_problem_;
   InputOutcome input_outcome_ = InputOutcome::kComplete;

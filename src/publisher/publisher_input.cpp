@@ -67,19 +67,20 @@ void Publisher::add_input_gap(TimePoint now, const Gap& gap, Junction junction) 
 
 void Publisher::set_input_transport(bool is_verified, Duration delay) {
   is_input_verified_ = is_verified;
-  sequencer_.get_tracker().set_feed_delay(declared_feed_delay_.value_or(delay));
+  sequencer_.get_tracker().set_transport_delay(delay);
 }
 
 void Publisher::update_feed_problem() {
-  const auto& records = sequencer_.get_tracker().get_records();
-  const std::optional<FeedLock> lock = records.empty() ? std::nullopt : records.rbegin()->second.lock;
-  if (!lock || lock->evidence != FeedLock::Evidence::kAmbiguous) return feed_problem_.clear();
+  const StreamTracker& tracker = sequencer_.get_tracker();
+  const auto* record = tracker.find_record([](const auto& each) { return each.search.has_match() || each.location; });
+  if (get_epoch() != 0 || record == nullptr || record->is_proven() || record->known_lag || !tracker.is_looping())
+    return feed_problem_.clear();
   if (!feed_problem_.empty()) return;
   feed_problem_ = fmt::format(
-      "the feed loops, and matches the stream only outside its declared delay, such as {} ms {}; a takeover omits up "
-      "to "
-      "{} s; expected each path's delay in its publisher's --feed-delay-ms",
-      abs(lock->lag) / 1ms, lock->lag < 0s ? "earlier" : "later", 2 * kMaxCopyLag / 1s);
+      "the feed loops, and its iteration is unknown, so a takeover omits about {} s; expected each path's true delay "
+      "in "
+      "its publisher's --feed-delay-ms, which may be 0",
+      kMaxCopyLag / 1s);
   output_.emit_event(LogEvent{LogEvent::Level::kWarning, feed_problem_});
 }
 
@@ -133,8 +134,9 @@ StandbyId Publisher::get_offered_standby_id(TimePoint now) {
   const bool has_input = tracker.has_passed_stream() || (input_.is_flowing(now) && !input_.has_ended);
   if (!has_input || input_.is_in_missed_stream || handover_.is_shutting_down()) return 0;
   const auto has_wrong_delay = [&] {
-    const std::optional<FeedLock>& lock = tracker.get_records().rbegin()->second.lock;
-    return lock && lock->evidence >= FeedLock::Evidence::kDelayed;
+    const StreamTracker::Record& newest = tracker.get_records().rbegin()->second;
+    return newest.lock && !newest.lock->is_exact() && abs(newest.lock->get_latest().lag) > kDatingTolerance &&
+           input_.first_arrival_time < newest.declared_time - kDatingTolerance;
   };
   const bool is_exact = tracker.has_same_feed() && !has_wrong_delay() && !input_.has_recent_loss(now);
   // The active publisher holds its last segment back while a standby is on offer, so only it can compare the two ends.

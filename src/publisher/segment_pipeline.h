@@ -40,7 +40,8 @@ class SegmentPipeline {
   void open_segment(const SegmentPlacement& placement);
   void append_media(ByteView media);
   // All of the media of `input` has been appended.
-  void finish_segment(TimePoint finish_time, const InputSegment& input, MediaTimestamp end_timestamp);
+  void finish_segment(TimePoint finish_time, const InputSegment& input, SegmentFlags flags,
+                      MediaTimestamp end_timestamp);
   [[nodiscard]] bool has_open_segment() const { return sealer_.has_value(); }
 
   // The oldest finished segment that is not yet published.

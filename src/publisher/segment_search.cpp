@@ -2,13 +2,10 @@
 
 #include <algorithm>
 
-#include "protocol/media_digest.h"
-
 namespace braidcast {
 namespace {
 
 constexpr std::size_t kTransportPacketSize = 188;
-constexpr Duration kMaxSearchLag = kMaxCopyLag + kDatingTolerance;
 
 // Whether the transport packet at `index` begins a table or a PES packet. Only a timeout cuts anywhere else.
 bool starts_unit(const Bytes& media, std::size_t index) {
@@ -34,24 +31,22 @@ std::optional<bool> SegmentSearch::compare_range(const InputBuffer& buffer, cons
 }
 
 SearchResult SegmentSearch::search_input(const InputBuffer& buffer, const MacKey& key, const Commit& commit,
-                                         TimePoint expected_time, TimePoint silence_end_time) {
+                                         TimePoint expected_time) {
   for (const InputSegment& segment : buffer.get_segments()) {
-    if (segment.get_ingest_time() > expected_time + kMaxSearchLag || commit.media_size == 0) break;
+    if (commit.media_size == 0) break;
     scan_start_time_ = std::min(scan_start_time_, segment.get_ingest_time());
-    scan_segment(buffer, key, commit, segment);
-    const bool has_compared_all = scan_offset_ + kHeadSize > buffer.get_end_offset() &&
-                                  segment.input_run == buffer.get_segments().back().input_run;
-    scan_time_ = std::max(segment.find_arrival_time(scan_offset_), has_compared_all ? silence_end_time : kDistantPast);
-    if (segment.input_run_start_time <= expected_time) {
+    if (segment.get_ingest_time() <= expected_time + kUnknownLag.max) scan_segment(buffer, key, commit, segment);
+    scan_time_ = segment.find_arrival_time(scan_offset_);
+    if (segment.input_run_start_time <= std::max(expected_time, scan_start_time_)) {
       covered_start_time_ = std::max(segment.input_run_start_time, scan_start_time_);
       covered_end_time_ = scan_time_;
     }
     if (scan_offset_ < segment.get_end_offset()) break;
   }
-  SearchResult result{.min_lag = covered_start_time_ - expected_time, .max_lag = covered_end_time_ - expected_time};
+  SearchResult result{.covered_lags = {covered_start_time_ - expected_time, covered_end_time_ - expected_time}};
   for (const auto& [offset, occurrence] : occurrences_) {
     const Duration lag = occurrence.arrival_time - expected_time;
-    if (abs(lag) <= kMaxSearchLag) result.matches.push_back({offset, occurrence.input_run, lag});
+    if (abs(lag) <= kUnknownLag.max) result.matches.push_back({offset - commit.offset, occurrence.input_run, lag});
   }
   return result;
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "protocol/media_digest.h"
 #include "publisher/input_buffer.h"
 
 namespace braidcast {
@@ -12,18 +13,16 @@ class SegmentSearch {
   // Returns whether the segment begins at `offset`, or std::nullopt if the buffer has never had that range.
   std::optional<bool> compare_range(const InputBuffer& buffer, const MacKey& key, const Commit& commit,
                                     InputOffset offset);
-  // Searches the new input. A copy without lag would have delivered the segment's first byte at `expected_time`. An
-  // input that has stopped counts as compared up to `silence_end_time`.
-  SearchResult search_input(const InputBuffer& buffer, const MacKey& key, const Commit& commit, TimePoint expected_time,
-                            TimePoint silence_end_time);
+  // Searches the new input. A copy without lag would have delivered the segment's first byte at `expected_time`.
+  SearchResult search_input(const InputBuffer& buffer, const MacKey& key, const Commit& commit,
+                            TimePoint expected_time);
 
   // The arrival of the first byte that has yet to be compared.
   [[nodiscard]] TimePoint get_scan_time() const { return scan_time_; }
-  [[nodiscard]] bool has_match() const { return !occurrences_.empty(); }
-  // Requires has_match.
-  [[nodiscard]] std::pair<InputOffset, TimePoint> get_last_match() const {
-    return {occurrences_.rbegin()->first, occurrences_.rbegin()->second.arrival_time};
+  [[nodiscard]] bool has_compared_all(const InputBuffer& buffer) const {
+    return scan_offset_ + kHeadSize > buffer.get_end_offset();
   }
+  [[nodiscard]] bool has_match() const { return !occurrences_.empty(); }
   [[nodiscard]] bool has_match_at(InputOffset offset) const { return occurrences_.contains(offset); }
 
  private:
@@ -40,7 +39,7 @@ class SegmentSearch {
   InputOffset scanned_cut_offset_ = 0;  // The same for ends.
   TimePoint scan_start_time_ = kNever;  // The arrival of the first compared byte.
   TimePoint scan_time_ = kDistantPast;
-  // The compared part of the input's run around the expected time.
+  // The compared part of the input's run around the expected time, or else of its first run.
   TimePoint covered_start_time_ = kNever;
   TimePoint covered_end_time_ = kNever;
 };

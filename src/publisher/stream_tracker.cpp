@@ -16,8 +16,6 @@ constexpr std::size_t kMaxRecordCount = 512;
 constexpr Duration kMinDivergedDuration = 1500ms;
 // The mirror has fetched the commits of the window within this time, and the seeders have sent their final commits.
 constexpr Duration kHistoryTimeout = 1s;
-// A timeout or a takeover gives a loop other cuts for up to this long.
-constexpr Duration kMaxRepeatAge = 3s;
 
 }  // namespace
 
@@ -27,12 +25,14 @@ void StreamTracker::add_commit(const Commit& commit) {
   if (!is_new) return;
   for (auto& [segment, record] : records_) {
     const SegmentDescriptor& other = record.commit.descriptor;
-    const Duration distance = abs(other.position - added.position);
-    if (record.commit.digest != commit.digest || other.timeline != added.timeline || commit.duration < kCutTolerance ||
-        distance < commit.duration)
-      continue;
-    for (Record* each : {&record, &entry->second})
-      each->loop_period = std::min(each->loop_period.value_or(distance), distance);
+    if (segment == added.segment || record.commit.head_digest != commit.head_digest) continue;
+    const bool is_repeated = record.commit.digest == commit.digest && other.timeline == added.timeline &&
+                             commit.duration >= kCutTolerance &&
+                             abs(other.position - added.position) >= commit.duration;
+    for (Record* each : {&record, &entry->second}) {
+      each->is_head_repeated = true;
+      each->is_repeated |= is_repeated;
+    }
   }
   if (records_.size() <= kMaxRecordCount) return;
   records_.erase(records_.begin());
@@ -44,10 +44,10 @@ void StreamTracker::add_own_commit(const Commit& commit, const Location& locatio
   add_commit(commit);
   set_clock_offset(commit.descriptor.epoch, config_.clock_offset);
   Record& record = records_.at(commit.descriptor.segment);
-  record.lock = FeedLock{commit.run, Evidence::kProven, location.end_offset - commit.get_end_offset(), input_run};
+  record.lock = FeedLock{Evidence::kProven, {{location.end_offset - commit.get_end_offset(), input_run}}};
   record.location = location;
   seen_commit_ = commit;
-  if (config_.is_input_finite) ranges_.add_own_commit(commit, *record.lock);
+  if (config_.is_input_finite) ranges_.add_own_commit(commit, record.lock->get_latest());
 }
 
 void StreamTracker::join_stream(SegmentNumber highest_epoch, bool follows_process_start) {
@@ -76,89 +76,89 @@ void StreamTracker::clear_locations() {
 void StreamTracker::update_locks(TimePoint now) {
   detect_missed_end(now);
   struct RunState {
-    std::optional<FeedLock> lock;
+    const Record* record = nullptr;
     const Record* located_record = nullptr;
+    Duration regular_duration{};
   };
   std::map<RunId, RunState> runs;
-  const Record* previous = nullptr;
-  const Record* last_repeat = nullptr;
-  const std::optional<Duration> min_period = find_min_loop_period();
-  TimePoint loop_input_time = kDistantPast;  // When this input last had a segment of a loop.
-  SegmentNumber measured_epoch = 0;
-  Duration measured_lag{};  // Of the last proven match, which replaces the declared delays within its epoch.
+  std::map<SegmentNumber, PathState> paths;
   for (auto& [segment, record] : records_) {
     const Commit& commit = record.commit;
     const auto clock = clock_offsets_.find(commit.descriptor.epoch);
-    const TimePoint declared_time{commit.descriptor.ingest_time.time_since_epoch() - commit.ingest_delay + feed_delay_ -
-                                  (clock != clock_offsets_.end() ? clock->second : config_.clock_offset)};
-    record.expected_time = declared_time + (commit.descriptor.epoch == measured_epoch ? measured_lag : 0s);
-    if (record.loop_period && min_period) last_repeat = &record;
-    // The rest of an iteration has yet to recur.
-    const bool follows_loop =
-        last_repeat != nullptr && abs(commit.descriptor.position - last_repeat->commit.descriptor.position) <=
-                                      std::clamp(min_period.value(), kMaxRepeatAge, kMaxCopyLag);
-    if (follows_loop && ends_loop(record)) last_repeat = nullptr;
-    const std::optional<Duration> loop_period = follows_loop && last_repeat != nullptr ? min_period : std::nullopt;
+    record.declared_time =
+        TimePoint{commit.descriptor.ingest_time.time_since_epoch() - commit.ingest_delay + get_feed_delay() -
+                  (clock != clock_offsets_.end() ? clock->second : config_.clock_offset)};
     RunState& run = runs[commit.run];
+    PathState& path = paths[commit.descriptor.epoch];
+    const auto get_known_lag = [&] {
+      const bool is_declared = config_.declared_feed_delay || commit.flags.is_delay_declared;
+      return is_declared ? path.measured_lag.value_or(0s) : path.measured_lag;
+    };
+    run.regular_duration = commit.flags.has_irregular_timestamps ? 0s : run.regular_duration + commit.duration;
     // Only a proof is final. The input that follows may still change any other lock.
-    if (!record.is_proven() && is_concurrent(commit)) {
-      const std::optional<Location> old_location = std::exchange(record.location, std::nullopt);
-      record.lock = run.lock;
-      // A wrong delay outlasts the run.
-      if (!run.lock && previous != nullptr && previous->lock && !previous->is_locked())
-        record.lock = FeedLock{.run = commit.run, .evidence = Evidence::kAmbiguous, .lag = previous->lock->lag};
-      config_.file ? update_file_lock(record) : update_live_lock(now, record, loop_period);
-      // Only the stream has left the loop, so this input is whole iterations behind.
-      if (!record.lock && follows_loop && !loop_period && loop_input_time > record.expected_time + kDatingTolerance)
-        record.lock = FeedLock{.run = commit.run, .evidence = Evidence::kAmbiguous, .lag = min_period.value()};
-      if (record.is_locked() && old_location && old_location->end_offset == record.get_end_offset()) {
-        record.location = old_location;
-      } else if (record.is_locked()) {
-        record.location = locate_record(record, run.located_record);
+    if ((!record.location || record.lock.value().evidence != Evidence::kProven) && is_concurrent(commit)) {
+      LockContext context{.known_lag = get_known_lag(), .regular_duration = run.regular_duration};
+      if (run.record != nullptr) context.previous_offset = run.record->commit.offset;
+      record.lock = run.record != nullptr ? run.record->lock : std::nullopt;
+      config_.file ? update_file_lock(record) : update_live_lock(now, record, context, path);
+      if (!record.lock || !record.location || record.location->end_offset != record.get_end_offset())
+        record.location = record.lock ? locate_record(record, run.located_record) : std::nullopt;
+      if (record.location) {
+        record.lock.value().alignments.back().lag = record.location->ingest_time - record.declared_time;
+        if (config_.is_input_finite) ranges_.add_match(commit, record.lock.value().get_latest());
       }
-      if (record.is_proven()) record.lock.value().lag = record.location.value().ingest_time - declared_time;
-      if (record.location && config_.is_input_finite) ranges_.add_match(commit, record.lock.value());
     }
-    run.lock = record.lock;
-    previous = &record;
-    if (record.loop_period && record.search.has_match())
-      loop_input_time = std::max(loop_input_time, record.search.get_last_match().second + commit.duration);
+    if (record.is_proven() && commit.media_size > 0) path = {record.lock.value().get_latest().lag};
+    record.known_lag = path.is_contradicted ? std::nullopt : get_known_lag();
+    record.lags = record.known_lag ? kKnownLag : LagRange{path.lags.min, std::max(path.lags.max, kDatingTolerance)};
+    run.record = &record;
     if (record.location) run.located_record = &record;
-    if (record.is_proven() && commit.media_size > 0) {
-      measured_epoch = commit.descriptor.epoch;
-      measured_lag = record.lock.value().lag;
-    }
     if (config_.is_input_finite) ranges_.add_commit(commit);
   }
 }
 
-void StreamTracker::update_live_lock(TimePoint now, Record& record, std::optional<Duration> loop_period) {
+void StreamTracker::remove_refuted_alignments(Record& record) const {
+  if (!record.lock) return;
   const Commit& commit = record.commit;
-  const bool has_gap =
-      record.is_locked() && buffer_.has_gap_within(record.lock.value().input_run, record.get_end_offset());
-  const bool has_other_bytes =
-      record.is_locked() && !has_gap &&
-      !record.search.compare_range(buffer_, config_.digest_key, commit, record.get_end_offset() - commit.media_size)
-           .value_or(true);
-  SearchResult result;
-  // On a loop, an input that has stopped is more likely cut off than an earlier copy that has ended.
-  const TimePoint silence_end_time = loop_period ? kDistantPast : now;
-  const bool is_contradicted = has_gap || has_other_bytes;
-  if (is_contradicted || !record.lock || record.lock->evidence != Evidence::kProven)
-    result = record.search.search_input(buffer_, config_.digest_key, commit, record.expected_time, silence_end_time);
-  result.contradicts_lock = is_contradicted;
-  if (!clock_offsets_.contains(commit.descriptor.epoch)) result.min_lag = result.max_lag = 0s;
-  // The input shows a loop's period even if the commits of some iterations are missing.
-  if (const auto& matches = result.matches; matches.size() > 1 && commit.duration >= kCutTolerance) {
-    const Duration period = matches.back().lag - matches[matches.size() - 2].lag;
-    if (period >= kDatingTolerance && period < record.loop_period.value_or(Duration::max()) - kDatingTolerance)
-      loop_period = record.loop_period = period;
+  std::erase_if(record.lock->alignments, [&](const Alignment& alignment) {
+    const InputOffset offset = commit.offset + alignment.displacement;
+    return buffer_.has_gap_within(alignment.input_run, offset + commit.media_size) ||
+           !record.search.compare_range(buffer_, config_.digest_key, commit, offset).value_or(true);
+  });
+  if (record.lock->alignments.empty()) record.lock.reset();
+}
+
+void StreamTracker::update_live_lock(TimePoint now, Record& record, LockContext context, PathState& path) {
+  const Commit& commit = record.commit;
+  remove_refuted_alignments(record);
+  if ((record.lock && record.lock->evidence == Evidence::kProven) || buffer_.get_segments().empty()) return;
+  SearchResult result = record.search.search_input(buffer_, config_.digest_key, commit, record.declared_time);
+  record.is_repeated |= result.matches.size() > 1 && commit.duration >= kCutTolerance && commit.media_size >= kHeadSize;
+  const bool is_last_run =
+      record.declared_time + result.covered_lags.max >= buffer_.get_segments().back().input_run_start_time;
+  // The end of a run of the input cuts off the matches that begin just before it.
+  LagRange refuted_lags = result.covered_lags;
+  if (!is_last_run || buffer_.has_ended()) refuted_lags.max -= commit.duration;
+  // After a gap, the commit's publisher may have added tables.
+  if (commit.flags.is_discontinuity && commit.previous_digest == 0) refuted_lags = {};
+  context.max_lag = path.lags.max = limit_lag(path.lags.max, {result.matches, refuted_lags});
+  context.is_looping = is_looping(commit.descriptor.segment);
+  // An input that has stopped has no further match. On a loop, it is more likely cut off than a copy that has ended.
+  if (is_last_run && !context.is_looping && record.search.has_compared_all(buffer_))
+    result.covered_lags.max = now - record.declared_time;
+  if (!clock_offsets_.contains(commit.descriptor.epoch)) result.covered_lags = {};
+  record.lock = update_lock(std::move(record.lock), commit, result, context);
+
+  const Duration expected_lag = context.known_lag.value_or(0s);
+  path.is_contradicted |= refuted_lags.covers_window(expected_lag, kDatingTolerance);
+  if (record.lock) {
+    const Duration lag = record.lock->get_latest().lag;
+    if (record.lock->alignments.size() > 1) path.measured_lag.reset();
+    path.is_contradicted &= abs(lag - expected_lag) > kDatingTolerance;
+    path.lags = {kUnknownLag.min, std::max(path.lags.max, lag)};
+  } else if (result.matches.empty() && refuted_lags.min < kUnknownLag.min && refuted_lags.max > kKnownLag.min) {
+    path.lags.min = kKnownLag.min;
   }
-  const std::optional<FeedLock> lock = update_lock(record.lock, commit, result);
-  record.lock = loop_period ? restrict_lock_to_loop(lock, record.lock, commit, result, *loop_period) : lock;
-  // Only one of the two feeds has left the loop, so they are whole iterations apart.
-  if (!record.lock && loop_period && has_other_bytes)
-    record.lock = FeedLock{.run = commit.run, .evidence = Evidence::kAmbiguous, .lag = *loop_period};
 }
 
 // The offsets of a file's run are those of the file, so one digest decides.
@@ -171,7 +171,7 @@ void StreamTracker::update_file_lock(Record& record) {
   const bool can_compare = commit.media_size > 0 && commit.get_end_offset() <= config_.file->size &&
                            (is_equal.has_value() || !buffer_.has_ended());
   if (is_equal.value_or(true) && (is_identified || can_compare)) {
-    record.lock = FeedLock{commit.run};
+    record.lock = FeedLock{Evidence::kProven, {Alignment{}}};
   } else {
     record.lock.reset();
     other_file_runs_.insert(commit.run);
@@ -191,7 +191,7 @@ std::optional<StreamTracker::Location> StreamTracker::locate_record(const Record
   const TimePoint ingest_time = first.find_arrival_time(offset);
   Duration position = first.position;  // Of its first byte in the input.
   if (first.offset != offset) {
-    if (previous != nullptr && previous->lock->displacement == record.lock->displacement)
+    if (previous != nullptr && previous->lock.value().get_latest().displacement == offset - commit.offset)
       return Location{end_offset, previous->location.value().position_offset, ingest_time};
     const std::optional<Duration> step = compute_timestamp_step(commit, first.end_timestamp, first.duration);
     if (first.is_finished() && first.get_end_offset() == end_offset) {
@@ -277,30 +277,15 @@ bool StreamTracker::is_concurrent(const Commit& commit) const {
   return commit.descriptor.segment >= first_concurrent_segment_ || config_.broadcast_id != 0;
 }
 
-std::optional<Duration> StreamTracker::find_loop_period() const {
-  Duration duration{};
-  for (auto entry = records_.rbegin(); entry != records_.rend() && duration <= kMaxRepeatAge; ++entry) {
-    if (entry->second.loop_period) return find_min_loop_period();
-    if (ends_loop(entry->second)) break;
-    duration += entry->second.commit.duration;
+bool StreamTracker::is_looping(SegmentNumber segment) const {
+  for (auto entry = std::make_reverse_iterator(records_.upper_bound(segment)); entry != records_.rend(); ++entry) {
+    const Record& record = entry->second;
+    if (record.is_repeated) return true;
+    // A timeout or a takeover gives a loop other cuts, and so other digests.
+    if (!record.is_head_repeated && record.commit.flags.starts_with_keyframe && record.commit.media_size >= kHeadSize)
+      break;
   }
-  return std::nullopt;
-}
-
-std::optional<Duration> StreamTracker::find_min_loop_period() const {
-  std::optional<Duration> period;
-  for (const auto& [segment, record] : records_) {
-    if (record.loop_period) period = std::min(*record.loop_period, period.value_or(Duration::max()));
-  }
-  return period;
-}
-
-bool StreamTracker::ends_loop(const Record& record) const {
-  const auto has_same_head = [&](const Record& each) {
-    return &each != &record && each.commit.head_digest == record.commit.head_digest;
-  };
-  return !record.loop_period && record.commit.flags.starts_with_keyframe && record.commit.media_size >= kHeadSize &&
-         find_record(has_same_head) == nullptr;
+  return false;
 }
 
 }  // namespace braidcast

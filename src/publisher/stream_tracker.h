@@ -24,6 +24,7 @@ struct InputConfig {
   std::optional<InputFile> file;
   bool is_standby = false;
   BroadcastId broadcast_id = 0;
+  std::optional<Duration> declared_feed_delay;
 };
 
 class StreamTracker {
@@ -35,17 +36,23 @@ class StreamTracker {
   };
   struct Record {
     Commit commit;
-    InputOffset input_size = 0;           // When the commit became known.
-    std::optional<Duration> loop_period;  // The distance to the nearest segment of its timeline with the same bytes.
+    InputOffset input_size = 0;     // When the commit became known.
+    bool is_repeated = false;       // Its timeline or the input has its bytes twice.
+    bool is_head_repeated = false;  // Another commit begins with the same bytes.
     SegmentSearch search;
     std::optional<FeedLock> lock;
-    std::optional<Location> location;  // Present if the input has its bytes at the locked offset.
-    TimePoint expected_time{};         // At which this input should have had its first byte.
+    std::optional<Location> location;   // Present if the input has its bytes at the lock's latest alignment.
+    TimePoint declared_time{};          // At which an input without lag would have had its first byte.
+    std::optional<Duration> known_lag;  // Declared or measured, unless the input contradicts it.
+    LagRange lags = kUnknownLag;        // Those that a copy can have, beyond `known_lag`.
 
-    [[nodiscard]] bool is_proven() const { return location && lock->evidence == FeedLock::Evidence::kProven; }
-    [[nodiscard]] bool is_locked() const { return lock && lock->evidence != FeedLock::Evidence::kAmbiguous; }
+    [[nodiscard]] bool is_proven() const { return location && lock->is_exact(); }
+    [[nodiscard]] bool is_locked() const { return lock.has_value(); }
+    [[nodiscard]] TimePoint get_expected_time() const { return declared_time + known_lag.value_or(0s); }
     // In the input, which may have yet to reach it. Requires is_locked.
-    [[nodiscard]] InputOffset get_end_offset() const { return commit.get_end_offset() + lock.value().displacement; }
+    [[nodiscard]] InputOffset get_end_offset() const {
+      return commit.get_end_offset() + lock.value().get_latest().displacement;
+    }
   };
 
   // The references must outlive the tracker.
@@ -58,7 +65,7 @@ class StreamTracker {
   // `clock_offset` is the clock of `epoch` minus the node's. Without it, the wall clock dates commits and proves
   // nothing.
   void set_clock_offset(SegmentNumber epoch, Duration clock_offset) { clock_offsets_[epoch] = clock_offset; }
-  void set_feed_delay(Duration delay) { feed_delay_ = delay; }
+  void set_transport_delay(Duration delay) { transport_delay_ = delay; }
   // The newest commit is that of the pool, and not just of one seeder that may lag. So is `highest_epoch`.
   // With `follows_process_start`, this publisher was running before that commit, even if it reached no seeder.
   void join_stream(SegmentNumber highest_epoch, bool follows_process_start);
@@ -72,7 +79,7 @@ class StreamTracker {
   [[nodiscard]] const Commit* get_newest_commit() const {
     return records_.empty() ? nullptr : &records_.rbegin()->second.commit;
   }
-  [[nodiscard]] Duration get_feed_delay() const { return feed_delay_; }
+  [[nodiscard]] Duration get_feed_delay() const { return config_.declared_feed_delay.value_or(transport_delay_); }
   // The newest that satisfies `predicate`, or null.
   [[nodiscard]] const Record* find_record(const std::function<bool(const Record&)>& predicate) const;
   // Null unless the segment ends within the buffer.
@@ -88,18 +95,22 @@ class StreamTracker {
   [[nodiscard]] bool may_be_earlier_copy() const;
   // Whether the stream of `commit` may have media of this input.
   [[nodiscard]] bool is_concurrent(const Commit& commit) const;
-  // Present if the stream's latest bytes repeat earlier ones.
-  [[nodiscard]] std::optional<Duration> find_loop_period() const;
+  // Whether the bytes of `segment` or of an earlier one recur, and no new keyframe has followed those.
+  [[nodiscard]] bool is_looping(SegmentNumber segment = UINT64_MAX) const;
   // The first timeline whose final commit it has missed, while the pool may still supply that and the ones before it.
   [[nodiscard]] std::optional<SegmentNumber> find_missed_timeline(TimePoint now) const;
 
  private:
-  // After a gap of the stream, a commit's nearest repetition is several iterations away.
-  [[nodiscard]] std::optional<Duration> find_min_loop_period() const;
-  // Whether it begins with a keyframe that no other commit has.
-  [[nodiscard]] bool ends_loop(const Record& record) const;
+  // What the commits of one epoch have shown so far about the lag of this input behind their publisher's.
+  struct PathState {
+    std::optional<Duration> measured_lag;  // By an exact lock.
+    bool is_contradicted = false;          // The input lacks the stream's bytes at the measured or declared lag.
+    LagRange lags = kUnknownLag;           // Those that no comparison has refuted.
+  };
+
   void detect_missed_end(TimePoint now);
-  void update_live_lock(TimePoint now, Record& record, std::optional<Duration> loop_period);
+  void remove_refuted_alignments(Record& record) const;
+  void update_live_lock(TimePoint now, Record& record, LockContext context, PathState& path);
   void update_file_lock(Record& record);
   // `previous` is the last located record of the same run, or null.
   [[nodiscard]] std::optional<Location> locate_record(const Record& record, const Record* previous) const;
@@ -110,7 +121,7 @@ class StreamTracker {
   std::map<SegmentNumber, Record> records_;
   std::map<SegmentNumber, Duration> clock_offsets_;  // By epoch.
   std::set<RunId> other_file_runs_;
-  Duration feed_delay_{};
+  Duration transport_delay_{};
   SegmentNumber first_concurrent_segment_ = UINT64_MAX;
   std::optional<Commit> seen_commit_;  // The newest at the last update.
   SegmentNumber missed_timeline_ = 0;

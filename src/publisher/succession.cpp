@@ -13,8 +13,8 @@ constexpr Duration kMinSwitchGap = 1ms;
 constexpr Duration kMaxEndWithdrawalDelay = 3s;
 // An input that begins this shortly before an end is too late to continue that stream, so all of it is the next one.
 constexpr Duration kMaxStartOverlap = 1s;
-// An input that begins at a segment's first frame may still lack the tables before it.
-constexpr std::int64_t kMaxTableSize = std::int64_t{8} * 188;
+// Between the lags of two segments at one alignment.
+constexpr Duration kMaxArrivalJitter = 250ms;
 
 // Whether one run of the input has all the timestamps of `commit`, and so would have its bytes if it were a copy.
 bool covers_timestamps(const InputBuffer& buffer, const Commit& commit) {
@@ -25,8 +25,7 @@ bool covers_timestamps(const InputBuffer& buffer, const Commit& commit) {
     const std::optional<Duration> step = compute_timestamp_step(commit, segment->end_timestamp, segment->duration);
     if (segment->gap || segment->flags.is_discontinuity) covers_start = false;
     if (!step) continue;
-    const std::int64_t size_difference = std::abs(std::ssize(segment->media) - commit.media_size);
-    const bool may_lack_tables = size_difference > 0 && size_difference <= kMaxTableSize;
+    const bool may_lack_tables = may_differ_by_tables(segment->media.size(), commit.media_size);
     covers_start |= *step + commit.duration < (may_lack_tables ? -kCutTolerance : kCutTolerance);
     const bool is_whole = segment + 1 == segments.end() ? buffer.has_ended() : !segment[1].gap;
     if (covers_start && is_whole && *step + segment->duration > -kCutTolerance) return true;
@@ -49,7 +48,8 @@ class Planner {
       if (!*is_related) return plan_new_timeline();
     }
     const bool is_evicted = record_.is_locked() && record_.get_end_offset() < buffer_.get_begin_offset();
-    std::optional<Succession> plan = record_.is_locked() && !is_evicted ? plan_next_byte() : plan_break();
+    std::optional<Succession> plan =
+        record_.is_locked() && !is_evicted && !is_iteration_unknown() ? plan_next_byte() : plan_break();
     if (commit_.flags.is_end_of_stream) {
       // The feed itself continues, so it withdraws an end that few viewers have reached.
       const bool withdraws_end =
@@ -58,13 +58,38 @@ class Planner {
     }
     if (plan || !buffer_.has_ended()) return plan;
     const InputSegment& last = buffer_.get_segments().back();
+    // What it has omitted as a possible repeat may have been the end of the stream.
+    const Duration interval = measure_interval(last) + last.duration;
+    if (const Duration rest = interval - estimate_loop_lag(last);
+        (is_iteration_unknown() || (may_hide_late_copy() && !is_lock_latest())) && rest > kCutTolerance)
+      return Succession{buffer_.get_end_offset(), Junction::kBreak, Gap{rest, 0s, interval - kUnknownLag.min}};
     const bool has_end =
         record_.location || (measure_step(last) > -last.duration - kCutTolerance && is_step_plausible(last));
     return Succession{buffer_.get_end_offset(), Junction::kSameRun, kNoGap, 0s, !has_end};
   }
 
+  // The input may be too short to show the predecessor's loop, or its encoder may have restarted in the gap.
+  [[nodiscard]] bool is_junction_irregular(InputOffset offset) const {
+    const InputSegment& segment = buffer_.get_segment_at(offset);
+    const std::optional<Duration> step = measure_step(segment);
+    const bool has_jumped = !step || abs(measure_interval(segment) - *step) > kDatingTolerance;
+    return !commit_.flags.is_end_of_stream &&
+           (commit_.flags.has_irregular_timestamps ||
+            (commit_.end_timestamp != 0 && has_jumped && !covers_predecessor(segment)));
+  }
+
  private:
   [[nodiscard]] bool is_dated() const { return predecessor_.ingest_time || record_.is_proven(); }
+  [[nodiscard]] bool is_iteration_unknown() const { return is_looping_ && !record_.known_lag && !record_.is_proven(); }
+  // Whether comparisons have refuted every lag above that of the lock, or regular timestamps would show such a copy.
+  [[nodiscard]] bool is_lock_latest() const {
+    return record_.lock &&
+           (record_.is_proven() || record_.known_lag || !commit_.flags.has_irregular_timestamps ||
+            record_.lags.max <= std::max(record_.lock->get_latest().lag + kMaxArrivalJitter, kDatingTolerance));
+  }
+  [[nodiscard]] bool may_hide_late_copy() const {
+    return commit_.flags.has_irregular_timestamps && record_.lags.max > kDatingTolerance;
+  }
   [[nodiscard]] bool involves_file() const { return context_.config.file || commit_.file_fingerprint != 0; }
   [[nodiscard]] TimePoint get_end_time() const {
     return predecessor_.ingest_time ? *predecessor_.ingest_time + commit_.duration : kDistantPast;
@@ -73,9 +98,10 @@ class Planner {
   [[nodiscard]] std::optional<Succession> plan_next_byte() const {
     const InputOffset offset = record_.get_end_offset();
     const InputSegment* next = buffer_.find_segment(offset);
-    if (!record_.location || (next == nullptr && offset == buffer_.get_end_offset())) return std::nullopt;
+    if (!record_.location || !is_lock_latest() || (next == nullptr && offset == buffer_.get_end_offset()))
+      return std::nullopt;
     // A short loop may have a later match within the window.
-    const TimePoint window_end_time = record_.expected_time + kDatingTolerance;
+    const TimePoint window_end_time = record_.get_expected_time() + kDatingTolerance;
     if (!record_.is_proven() && !buffer_.has_ended() && record_.search.get_scan_time() <= window_end_time &&
         context_.now < window_end_time + commit_.duration)
       return std::nullopt;
@@ -86,10 +112,15 @@ class Planner {
       plan.gap = next->gap;
     }
     std::optional<Duration>& max_duration = plan.gap->max_duration;
-    if (max_duration) *max_duration += record_.lock.value().get_max_omission();
+    const Duration lag = ingest_time - record_.get_expected_time();
+    const bool is_near = abs(lag) <= kDatingTolerance;
+    // If the feed loops, the input may be that of any earlier lag.
+    if (max_duration && !record_.is_proven())
+      *max_duration += std::max<Duration>(
+          lag - (is_near && !commit_.flags.has_irregular_timestamps ? kKnownLag : record_.lags).min, kMinSwitchGap);
     if (!record_.is_proven() || (!context_.config.file && involves_file())) {
       plan.junction = std::max(plan.junction, Junction::kNextByte);
-      if ((!is_dated() && abs(record_.lock.value().lag) > kDatingTolerance) || involves_file()) max_duration.reset();
+      if ((!is_dated() && !is_near) || involves_file()) max_duration.reset();
     }
     return plan;
   }
@@ -101,7 +132,7 @@ class Planner {
       // Only a whole segment can match a commit.
       const bool is_known = context_.config.file || is_step_plausible(segment) ||
                             (covers_predecessor(segment) && (step || !uses_timestamps_));
-      if (!segment.is_finished() && (loop_period_ || !is_known)) break;
+      if (!segment.is_finished() && (is_looping_ || !is_known)) break;
       // An input that begins during a still picture has its first timestamp seconds later.
       if (uses_timestamps_ && !step && !buffer_.has_ended() && buffer_.find_timestamped_segment() == nullptr &&
           context_.now < segment.get_ingest_time() + kMaxCopyLag / 2)
@@ -124,7 +155,7 @@ class Planner {
   // It begins with the first input that is not concurrent with the predecessor's stream.
   [[nodiscard]] std::optional<Succession> plan_new_timeline() const {
     // The wall clocks agree well enough for the search to have compared the bytes.
-    const bool is_compared = !is_dated() && !uses_timestamps_ && !context_.config.file &&
+    const bool is_compared = !is_dated() && !uses_timestamps_ && !context_.config.file && !may_hide_late_copy() &&
                              abs(measure_interval(buffer_.get_segments().front())) <= kMaxCopyLag;
     for (const InputSegment& segment : buffer_.get_segments()) {
       const Duration max_overlap = segment.offset == 0 && !buffer_.has_ended() ? kMaxStartOverlap : 0s;
@@ -161,7 +192,7 @@ class Planner {
 
   // Encoders start at equal timestamps, so only the bytes of a whole segment tell a late copy from a restart.
   [[nodiscard]] bool may_share_timestamps() const {
-    if (context_.config.file || commit_.end_timestamp == 0 || loop_period_) return false;
+    if (context_.config.file || commit_.end_timestamp == 0 || is_looping_) return false;
     const auto last = std::find_if(buffer_.get_segments().rbegin(), buffer_.get_segments().rend(),
                                    [](const InputSegment& each) { return each.end_timestamp != 0; });
     const bool is_behind = last != buffer_.get_segments().rend() &&
@@ -177,7 +208,7 @@ class Planner {
 
   // The media time from the predecessor's end to `segment`, if this input is a copy of its feed.
   [[nodiscard]] std::optional<Duration> measure_step(const InputSegment& segment) const {
-    if (context_.config.file) return std::nullopt;
+    if (context_.config.file || is_iteration_unknown()) return std::nullopt;
     if (anchor_ != nullptr)
       return segment.position + anchor_->location.value().position_offset - commit_.get_end_position();
     if (!uses_timestamps_) return std::nullopt;
@@ -192,7 +223,7 @@ class Planner {
 
   // The same by broadcast times.
   [[nodiscard]] Duration measure_interval(const InputSegment& segment) const {
-    return segment.get_ingest_time() - record_.expected_time - commit_.duration;
+    return segment.get_ingest_time() - record_.get_expected_time() - commit_.duration;
   }
 
   [[nodiscard]] bool is_step_plausible(const InputSegment& segment) const {
@@ -211,12 +242,12 @@ class Planner {
   }
 
   [[nodiscard]] bool covers_predecessor(const InputSegment& segment) const {
-    return segment.input_run_start_time < record_.expected_time - kDatingTolerance;
+    return segment.input_run_start_time < record_.get_expected_time() - kDatingTolerance;
   }
 
   // Whether the input has kept one clock from `first` up to the time at which the predecessor's end was due.
   [[nodiscard]] bool is_continuous_until_predecessor(const InputSegment& first) const {
-    return context_.now >= record_.expected_time + commit_.duration &&
+    return context_.now >= record_.get_expected_time() + commit_.duration &&
            std::ranges::none_of(buffer_.get_segments(), [&](const InputSegment& segment) {
              return segment.offset > first.offset && measure_interval(segment) < 0s && segment.flags.is_discontinuity &&
                     !segment.gap;
@@ -226,22 +257,29 @@ class Planner {
   // Whether a copy of the feed would have shown by its bytes or its timestamps, so that no byte can repeat. Requires
   // that `step` is not plausible.
   [[nodiscard]] bool is_other_encoder(const InputSegment& segment, std::optional<Duration> step) const {
-    return anchor_ == nullptr && !loop_period_ &&
+    return anchor_ == nullptr && !is_looping_ && !may_hide_late_copy() &&
            (covers_predecessor(segment) || (step && commit_.duration >= kDatingTolerance));
   }
 
   // Returns std::nullopt if `segment` may repeat media.
   [[nodiscard]] std::optional<Gap> measure_gap(const InputSegment& segment, std::optional<Duration> step) const {
     const Duration interval = measure_interval(segment);
-    if (record_.lock && !record_.is_locked()) return measure_ambiguous_gap(segment);
     // The input is a late copy of an earlier timeline of this stream.
-    if (anchor_ == nullptr && published_ != nullptr && interval < published_->lock.value().lag - kDatingTolerance &&
+    if (anchor_ == nullptr && published_ != nullptr &&
+        interval < published_->lock.value().get_latest().lag - kDatingTolerance &&
         commit_.history.ended_timeline < published_->commit.descriptor.timeline && !context_.config.file)
       return std::nullopt;
-    std::optional<Gap> gap = measure_unproven_gap(interval, step, involves_file() ? 0s : kDatingTolerance);
+    if (involves_file() && !is_step_plausible(segment) && interval >= 0s) return Gap{interval};
+    LagRange lags = record_.lags;
+    // It follows the predecessor at the latest alignment.
+    if (is_lock_latest()) lags.max = std::clamp(interval, kDatingTolerance, lags.max);
+    std::optional<Gap> gap = measure_unproven_gap(commit_, interval, step, lags);
+    if (gap && is_iteration_unknown())
+      gap->duration = std::clamp(interval - estimate_loop_lag(segment), gap->min_duration, gap->max_duration.value());
     if (!gap && is_step_plausible(segment)) {
       // An earlier copy has none of the stream's bytes after this timestamp, unless its timestamps recur.
-      if (step < -kCutTolerance || loop_period_ || !is_continuous_until_predecessor(segment)) return std::nullopt;
+      if (step < -kCutTolerance || is_looping_ || may_hide_late_copy() || !is_continuous_until_predecessor(segment))
+        return std::nullopt;
       const Duration duration = step < kCutTolerance ? 0s : step.value();
       gap = Gap{duration, 0s, duration + kDatingTolerance};
     }
@@ -253,17 +291,11 @@ class Planner {
     return is_confirmed && !involves_file() ? gap : Gap{gap->duration};
   }
 
-  // The feed loops, and its delay is any that its matches allow. Only the latest iteration cannot repeat media.
-  [[nodiscard]] std::optional<Gap> measure_ambiguous_gap(const InputSegment& segment) const {
-    const Duration interval = measure_interval(segment);
-    if (loop_period_ && record_.search.has_match()) {
-      const auto [offset, arrival_time] = record_.search.get_last_match();
-      const Duration lag = arrival_time - record_.expected_time;
-      // The estimate assumes the shortest delay.
-      if (lag + *loop_period_ > kMaxCopyLag && segment.offset >= offset + commit_.media_size && lag > 0s)
-        return Gap{std::max<Duration>(interval - lag % *loop_period_, 0s), 0s, interval + kMaxCopyLag};
-    }
-    return measure_unproven_gap(interval, std::nullopt, kMaxCopyLag);
+  // The shortest delay that fits an input which has run beside the predecessor's.
+  [[nodiscard]] Duration estimate_loop_lag(const InputSegment& segment) const {
+    if (!record_.lock || !covers_predecessor(segment)) return 0s;
+    const std::vector<Alignment>& alignments = record_.lock->alignments;
+    return std::ranges::lower_bound(alignments.begin(), alignments.end() - 1, kKnownLag.min, {}, &Alignment::lag)->lag;
   }
 
   const SuccessionContext& context_;
@@ -277,7 +309,7 @@ class Planner {
     return each.is_locked() && each.commit.descriptor.segment <= commit_.descriptor.segment;
   });
   InputOffset published_offset_ = published_ != nullptr ? published_->get_end_offset() : 0;
-  std::optional<Duration> loop_period_ = context_.tracker.find_loop_period();
+  bool is_looping_ = context_.tracker.is_looping();
   bool uses_timestamps_ = may_share_timestamps();
 };
 
@@ -289,7 +321,10 @@ std::optional<Succession> plan_succession(const SuccessionContext& context,
   const auto& records = context.tracker.get_records();
   const auto record = predecessor ? records.find(predecessor->commit.descriptor.segment) : records.end();
   if (record == records.end()) return Succession{context.buffer.get_begin_offset()};
-  return Planner(context, predecessor.value(), record->second).plan_succession();
+  const Planner planner(context, predecessor.value(), record->second);
+  std::optional<Succession> plan = planner.plan_succession();
+  if (plan && plan->junction != Junction::kSameRun) plan->is_irregular = planner.is_junction_irregular(plan->offset);
+  return plan;
 }
 
 }  // namespace braidcast

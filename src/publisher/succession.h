@@ -21,6 +21,7 @@ struct Succession {
   Duration input_lag{};         // How much later this input has the same bytes, if that is known.
   bool is_input_short = false;  // The input has ended with nothing to add, and lacks the end of the stream.
   RunId compared_run = 0;       // Before a new timeline, and of another feed whatever the timestamps suggest.
+  bool is_irregular = false;    // Its timestamps would not show a late copy of what precedes it.
 };
 
 struct SuccessionContext {

@@ -101,7 +101,11 @@ void SkipReporter::add_commit(TimePoint now, const Commit& commit) {
   add_position(commit.descriptor, commit.get_end_position());
   commit_epoch_ = commit.descriptor.epoch;
   max_segment_duration_ = std::max(max_segment_duration_, commit.duration);
-  auto& [newest, jump_position] = timelines_[commit.descriptor.timeline];
+  auto& [newest, jump_position, different_run] = timelines_[commit.descriptor.timeline];
+  if (cursor_.reference && cursor_.reference->commit.descriptor.timeline != commit.descriptor.timeline &&
+      std::ranges::any_of(played_segments_,
+                          [&](const SegmentSummary& each) { return each.contradicts_commit(commit); }))
+    different_run = cursor_.reference->commit.run;
   if (commit.descriptor.segment <= newest.commit.descriptor.segment) return;
   const std::optional<Duration> step = compute_timestamp_step(newest.commit, commit.end_timestamp, commit.duration);
   if (step && abs(*step - (commit.descriptor.position - newest.commit.get_end_position())) > kMaxEstimateError)
@@ -178,6 +182,7 @@ bool SkipReporter::align_with_successor(const TimelineEntry& entry) {
   if (entry.epoch <= cursor_.last_segment || !has_begun() || !cursor_.reference || cursor_.has_stream_ended ||
       !entry.is_timed || entry.descriptor.value().timeline != cursor_.timeline || !has_passed(entry))
     return true;
+  if (is_contiguous(entry) || may_repeat_media(entry)) return true;
   const Commit& reference = cursor_.reference->commit;
   const Duration interval = entry.local_ingest_time + reference.ingest_delay - cursor_.ingest_time;
   if (interval < -kMaxEstimateError) return true;
@@ -202,7 +207,7 @@ void SkipReporter::report_media_before(const TimelineEntry& entry) {
     const Duration min_gap = transition->gap.min_duration - cursor_.reported_duration;
     if (min_gap > *gap && min_gap > 0s) gap = transition->gap.duration - cursor_.reported_duration;
   }
-  if (is_contiguous(entry)) gap = std::min<Duration>(*gap, 0s);
+  if (is_contiguous(entry) || *gap < 1ms) gap = std::min<Duration>(*gap, 0s);
   cursor_.align_with_segment(entry.descriptor.value(), find_ingest_time(entry), *gap);
   unlocated_duration_ = {};
   if (entry.segment - 1 > cursor_.last_segment || (*gap > kMaxEstimateError && entry.is_complete())) {
@@ -281,7 +286,16 @@ void SkipReporter::record_played(const TimelineEntry& entry) {
   if (is_resuming()) begin_at_origin({commit.descriptor.timeline, commit.descriptor.position, entry.local_ingest_time});
   report_media_before(entry);
   state_ = State::kAccounting;
-  const std::optional<GapEvent> gap = cursor_.record_played({commit, entry.local_ingest_time});
+  if (commit.flags.has_irregular_timestamps) {
+    played_segments_.clear();
+  } else {
+    if (std::ssize(played_segments_) * target_duration_ > kUnknownLag.max)
+      played_segments_.erase(played_segments_.begin());
+    played_segments_.push_back(
+        {commit.digest, commit.duration, commit.end_timestamp, commit.media_size, commit.head_digest});
+  }
+  const std::optional<GapEvent> gap = cursor_.record_played(add_comparison({commit, entry.local_ingest_time}));
+  cursor_.reference.value().commit = commit;
   if ((std::exchange(has_played_, true) || skipped_count_ > 0) && gap) output_.emit_event(*gap);
 }
 
@@ -305,9 +319,23 @@ std::optional<DatedCommit> SkipReporter::find_newest_commit(SegmentNumber timeli
   return newest.ingest_time ? std::optional(newest) : std::nullopt;
 }
 
+bool SkipReporter::SegmentSummary::contradicts_commit(const Commit& commit) const {
+  return end_timestamp != 0 && commit.end_timestamp == end_timestamp && commit.duration == duration &&
+         commit.digest != digest && !may_differ_by_tables(commit.media_size, media_size) &&
+         (!commit.flags.is_unverified || commit.head_digest != head_digest);
+}
+
+DatedCommit SkipReporter::add_comparison(DatedCommit candidate) const {
+  const auto item = timelines_.find(candidate.commit.descriptor.timeline);
+  if (item != timelines_.end() && cursor_.reference && item->second.different_run == cursor_.reference->commit.run &&
+      item->second.different_run != 0)
+    candidate.commit.previous_run = item->second.different_run;
+  return candidate;
+}
+
 std::optional<Transition> SkipReporter::classify_entry(const TimelineEntry& entry) const {
   if (!entry.commit) return std::nullopt;
-  return cursor_.classify_commit({*entry.commit, find_ingest_time(entry)});
+  return cursor_.classify_commit(add_comparison({*entry.commit, find_ingest_time(entry)}));
 }
 
 // Timestamps that have just jumped, as in a loop, still show that media may repeat, but not how much is missing.
@@ -318,7 +346,7 @@ Duration SkipReporter::measure_distance(DatedCommit candidate) const {
   };
   if (cursor_.reference && (follows_jump(cursor_.reference->commit) || follows_jump(candidate.commit)))
     candidate.commit.end_timestamp = 0;
-  return cursor_.measure_distance(candidate);
+  return cursor_.measure_distance(add_comparison(candidate));
 }
 
 std::optional<Duration> SkipReporter::locate_descriptor(const SegmentDescriptor& descriptor) const {

@@ -81,9 +81,20 @@ class SkipReporter {
     kAccounting,  // All media after the cursor is played or reported by its deadline.
   };
 
+  struct SegmentSummary {
+    MediaDigest digest = 0;
+    Duration duration{};
+    MediaTimestamp end_timestamp = 0;
+    std::uint32_t media_size = 0;
+    std::uint32_t head_digest = 0;
+
+    // Whether `commit` has its timestamps, and other bytes than missing tables or a lost datagram explain.
+    [[nodiscard]] bool contradicts_commit(const Commit& commit) const;
+  };
   struct KnownTimeline {
     DatedCommit newest_commit;
     std::optional<Duration> timestamp_jump_position;  // The latest.
+    RunId different_run = 0;                          // A played one that has other bytes at its timestamps.
   };
 
   // On the viewer's clock. It may rest on one seeder's word, so it never decides when a segment is played.
@@ -91,6 +102,8 @@ class SkipReporter {
   [[nodiscard]] std::optional<TimePoint> find_ingest_time(TimePoint now, const SegmentDescriptor& descriptor) const;
   // The newest commit of `timeline`, if it can be dated.
   [[nodiscard]] std::optional<DatedCommit> find_newest_commit(SegmentNumber timeline) const;
+  // Adds what the viewer has compared to what its publisher has.
+  [[nodiscard]] DatedCommit add_comparison(DatedCommit candidate) const;
   [[nodiscard]] std::optional<Transition> classify_entry(const TimelineEntry& entry) const;
   [[nodiscard]] Duration measure_distance(DatedCommit candidate) const;
   // As locate_descriptor. Shortly before its deadline, the clock alone locates an entry of another timeline.
@@ -121,7 +134,8 @@ class SkipReporter {
   Duration target_duration_ = kDefaultSegmentDuration;
   Duration max_segment_duration_{};
   std::map<SegmentNumber, KnownTimeline> timelines_;
-  SegmentNumber commit_epoch_ = 0;  // Of the commit that arrived last.
+  std::vector<SegmentSummary> played_segments_;  // Those that a late copy can still repeat.
+  SegmentNumber commit_epoch_ = 0;               // Of the commit that arrived last.
   SegmentNumber welcome_epoch_ = 0;
   Duration welcome_clock_offset_{};
 };

@@ -150,6 +150,9 @@ void RepeatFilter::complete_match(TimePoint time, const Match& match) {
 }
 
 void RepeatFilter::release_runs(std::vector<PacketRun>& output) {
+  // Only its timestamps have suggested a copy, which would have matched by now.
+  if (continuity_ == Continuity::kNewSender && !locked_lag_ && new_marker_count_ >= kDecisiveMarkerCount)
+    min_new_time_ = previous_end_time_;
   for (PacketRun& run : std::exchange(held_runs_, {})) {
     if (state_ == State::kSearching && run.ingest_time < min_new_time_) continue;
     if (const std::optional<Continuity> continuity = std::exchange(continuity_, std::nullopt)) {

@@ -10,6 +10,7 @@ namespace {
 
 // A later repetition may be a looped clip.
 constexpr Duration kDigestLifetime = 1s;
+constexpr Duration kMinLoopPeriod = 100ms;
 constexpr std::int64_t kCounterPeriod = 16 * kTsPacketSize;
 constexpr std::int64_t kInfinitePeriod = INT64_MAX / 2;
 constexpr int kMinAdvanceCount = 2;  // A muxer that sends each packet twice reaches 1.
@@ -22,11 +23,17 @@ DuplicateFilter::Classification DuplicateFilter::read_datagram(TimePoint now, By
     end_offsets_.erase(expiry_times_.front().second);
   }
   const std::size_t digest = hash_bytes(datagram);
+  // A loop begins again. If this is a late duplicate instead, the counters after it jump, which is reported.
+  if (digest == start_digest_ && now - kMinLoopPeriod >= start_time_ && now - kDigestLifetime < start_time_) {
+    end_offsets_.clear();
+    expiry_times_.clear();
+    pids_.clear();
+  }
   const auto [entry, is_new] = end_offsets_.try_emplace(digest);
   if (offset_ < entry->second || (!is_new && repeats_counter(datagram, digest))) return Classification::kDuplicate;
   if (is_new) expiry_times_.emplace_back(now + kDigestLifetime, digest);
   const ByteView packets = datagram.subspan(std::min(packet_offset, datagram.size()));
-  record_counters(packets, digest);
+  record_counters(now, packets, digest);
   entry->second = offset_ + compute_min_period(packets);
   offset_ += std::ssize(datagram);
   return is_new ? Classification::kNew : Classification::kRepeated;
@@ -45,7 +52,7 @@ bool DuplicateFilter::repeats_counter(ByteView datagram, std::size_t digest) con
   return is_repeated;
 }
 
-void DuplicateFilter::record_counters(ByteView packets, std::size_t digest) {
+void DuplicateFilter::record_counters(TimePoint now, ByteView packets, std::size_t digest) {
   last_digest_ = digest;
   if (!has_sync_bytes(packets)) return;
   visit_packets(packets, [&](TsPacket packet) {
@@ -53,6 +60,10 @@ void DuplicateFilter::record_counters(ByteView packets, std::size_t digest) {
     PidState& state = pids_[packet.get_pid()];
     const std::uint8_t counter = packet.get_continuity_counter();
     const bool is_consecutive = !ts_check_discontinuity(counter, state.counter);
+    if (packet.get_pid() == kPatPid && counter == 0 && !is_consecutive) {
+      start_digest_ = digest;
+      start_time_ = now;
+    }
     state = {counter, is_consecutive ? std::min(state.advance_count + 1, kMinAdvanceCount) : 0, digest};
   });
 }

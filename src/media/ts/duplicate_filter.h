@@ -25,7 +25,7 @@ class DuplicateFilter {
 
   // Whether `datagram` repeats the latest one of a PID whose counter otherwise advances.
   [[nodiscard]] bool repeats_counter(ByteView datagram, std::size_t digest) const;
-  void record_counters(ByteView packets, std::size_t digest);
+  void record_counters(TimePoint now, ByteView packets, std::size_t digest);
   // Returns how many bytes after the start of `packets` an intact stream can have them again.
   std::int64_t compute_min_period(ByteView packets);
 
@@ -36,6 +36,9 @@ class DuplicateFilter {
   std::int64_t offset_ = 0;
   std::unordered_map<std::uint16_t, PidState> pids_;
   std::size_t last_digest_ = 0;
+  // Of the datagram with which a muxer has last begun to count its PATs.
+  std::size_t start_digest_ = 0;
+  TimePoint start_time_ = kNever;
 };
 
 }  // namespace braidcast

@@ -73,32 +73,35 @@ BreakAnalysis::BreakAnalysis(const RunTimeline& timeline)
 bool BreakAnalysis::can_prove_continuity(const Epoch& epoch) const {
   if (source_.is_file()) return epoch.predecessor != nullptr && !epoch.follows_pool_restart;
   if (epoch.predecessor == nullptr || undeclared_lag_ > kPromisedCopyLag) return false;
-  MediaRange required = epoch.predecessor->media;
-  required.start_time =
-      required.end_time - (undeclared_lag_ < kPromisedDatingError ? kLockDuration : kLateCopyLockDuration);
-  return !source_.overlaps_loop(widen_range(required, kPromisedCopyLag)) &&
-         std::ranges::any_of(epoch.process->input_ranges, [&](const MediaRange& input) {
-           return input.encoder == required.encoder && input.start_time <= required.start_time &&
-                  input.end_time > required.end_time;
-         });
+  if (epoch.follows_pool_restart && !timeline_.get_config().keeps_publisher_state) return false;
+  const Duration duration = undeclared_lag_ < kPromisedDatingError ? kLockDuration : kLateCopyLockDuration;
+  const MediaTime end_time = epoch.predecessor->media.end_time;
+  return !source_.overlaps_loop(
+             {end_time - duration - kPromisedCopyLag, end_time + kPromisedCopyLag, epoch.predecessor->media.encoder}) &&
+         source_.get_encoder(epoch.process->index) == static_cast<int>(epoch.predecessor->media.encoder) &&
+         has_input_before(epoch, duration);
 }
 
-std::string BreakAnalysis::find_ambiguity(const MediaRange& previous, bool is_measurable) const {
+bool BreakAnalysis::has_input_before(const Epoch& epoch, Duration duration) {
+  const MediaTime end_time = epoch.predecessor->media.end_time;
+  return std::ranges::any_of(epoch.process->input_ranges, [&](const MediaRange& input) {
+    return input.start_time <= end_time - duration && input.end_time > end_time;
+  });
+}
+
+// SuccessionTest compares the two histories of each case.
+std::string BreakAnalysis::find_ambiguity(const MediaRange& previous, const MediaRange& next) const {
   if (undeclared_lag_ > kPromisedCopyLag) {
     return fmt::format("a copy with an undeclared delay of {} ms equals a clip that is sent again",
                        undeclared_lag_ / 1ms);
   }
-  if (undeclared_lag_ <= kPromisedDatingError) return {};
-  for (const EncoderPeriod& period : source_.get_periods()) {
-    const Duration iteration = period.loop_duration;
-    // Once the stream has left the loop, a copy that has not is visibly late.
-    if (iteration == 0s || previous.end_time <= period.start_time || previous.end_time > period.get_end_time())
-      continue;
-    const std::int64_t count = (undeclared_lag_ + iteration / 2) / iteration;
-    if (abs(undeclared_lag_ - iteration * count) <= kPromisedDatingError)
-      return fmt::format("an undeclared delay of {} whole iterations of a loop equals no delay", count);
-  }
-  return is_measurable ? "" : "neither common bytes nor continuous timestamps show the undeclared delay of the copy";
+  const EncoderPeriod* loop =
+      source_.find_period(EncoderAction::kLoop, std::chrono::floor<Duration>(previous.end_time - 1ns));
+  if (loop == nullptr || previous.end_time > loop->start_time + loop->loop_duration ||
+      undeclared_lag_ <= kPromisedDatingError || next.start_time < previous.end_time ||
+      (undeclared_lag_ + kPromisedDatingError) % loop->loop_duration > 2 * kPromisedDatingError)
+    return {};
+  return "in a loop's first iteration, a copy that is whole iterations early equals a feed that does not loop";
 }
 
 BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, const StreamSegment& next) const {
@@ -118,7 +121,7 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
 
   int unproven_count = 0;
   int hole_count = 0;
-  bool has_common_bytes = true;
+  bool has_short_input = false;  // So an earlier copy may have had the predecessor before it.
   bool has_pool_restarted = false;
   for (const Epoch& epoch : epochs_) {
     if (!is_between(epoch) && epoch.first->epoch != previous.epoch) continue;
@@ -126,16 +129,18 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
     unproven_count += !epoch.is_provable &&
                       (is_between(epoch) || is_other_branch || epoch.first->media.start_time > range.start_time);
     has_pool_restarted |= is_between(epoch) && epoch.follows_pool_restart;
-    has_common_bytes &= !is_between(epoch) || epoch.predecessor == nullptr ||
-                        epoch.process->input_ranges.front().start_time <= epoch.predecessor->media.start_time;
+    has_short_input |= epoch.predecessor != nullptr && !has_input_before(epoch, kPromisedCopyLag + kLockDuration);
   }
 
   BreakAllowance allowance;
   const MediaRange vicinity = widen_range(range, kSourceSegmentDuration);
   bool has_irregular_timestamps = false;
   for (const EncoderPeriod& period : source_.get_periods()) {
+    // A copy that is this late or early is within the period, and a successor needs as long again to rule out a loop.
+    const MediaRange reach{range.start_time - kLateCopyLockDuration, range.end_time + kSourceSegmentDuration};
+    has_irregular_timestamps |= period.action != EncoderAction::kStall && overlaps_period(reach, period);
     if (!overlaps_period(vicinity, period)) continue;
-    has_irregular_timestamps = true;
+    allowance.permits_estimate = unproven_count > 0;
     if (period.action == EncoderAction::kStall) allowance.stall_duration += period.duration;
   }
   allowance.permits_break = unproven_count + hole_count > 0 || allowance.stall_duration > 0s;
@@ -144,16 +149,18 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
   if (unproven_count == 0) return allowance;
   allowance.permits_new_broadcast =
       source_.is_file() && has_pool_restarted && !timeline_.get_config().keeps_publisher_state;
-  // A feed that repeats its bytes or stops its timestamps may be a copy with any permitted lag. A match beyond the
-  // dating error may be an iteration of a loop that has yet to show.
-  const bool is_late = undeclared_lag_ > kPromisedDatingError;
-  allowance.max_width += unproven_count * (undeclared_lag_ + (kPromisedCopyLag + 2 * kPromisedDatingError) *
-                                                                 (has_irregular_timestamps + is_late));
+  // Only regular timestamps that agree with the clocks rule out a copy with any permitted lag, in either direction.
+  const bool has_other_encoder = source_.get_encoder(1) != 0;
+  const bool is_lag_unknown = (!timeline_.get_config().declares_feed_delays || has_other_encoder) &&
+                              (has_irregular_timestamps || allowance.stall_duration > 0s ||
+                               undeclared_lag_ > kPromisedDatingError || (has_other_encoder && has_short_input));
+  // With declared delays, a match beyond the dating error may still be a copy or a loop that has yet to repeat.
+  const int lag_count = is_lag_unknown ? 2 : static_cast<int>(allowance.permits_estimate);
+  allowance.max_width += unproven_count * (undeclared_lag_ + (kPromisedCopyLag + kPromisedDatingError) * lag_count);
   // Without any server's state, a viewer cannot rule out that the stream ended and another began.
   if (has_pool_restarted) allowance.max_width += range.get_duration() + kPromisedCopyLag;
-  allowance.permits_estimate = has_irregular_timestamps;
   if (previous.publisher_index != next.publisher_index || unproven_count > 1)
-    allowance.ambiguity = find_ambiguity(previous.media, has_common_bytes || !has_irregular_timestamps);
+    allowance.ambiguity = find_ambiguity(previous.media, next.media);
   return allowance;
 }
 

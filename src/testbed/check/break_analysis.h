@@ -36,7 +36,9 @@ class BreakAnalysis {
   };
 
   [[nodiscard]] bool can_prove_continuity(const Epoch& epoch) const;
-  [[nodiscard]] std::string find_ambiguity(const MediaRange& previous, bool is_measurable) const;
+  [[nodiscard]] std::string find_ambiguity(const MediaRange& previous, const MediaRange& next) const;
+  // Whether its publisher has had that much media up to the end of its predecessor, without a hole.
+  [[nodiscard]] static bool has_input_before(const Epoch& epoch, Duration duration);
 
   const RunTimeline& timeline_;
   const SourceStream& source_;

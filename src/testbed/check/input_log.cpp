@@ -15,7 +15,7 @@ std::optional<std::int64_t> InputLog::find_latest_occurrence(const SourceStream&
     const InputSegment& segment = segments_[index];
     const std::int64_t size = observation.size > 0 ? observation.size : segment.end_offset - segment.start_offset;
     for (const std::int64_t offset : {segment.end_offset - size, segment.start_offset}) {
-      if (offset + size <= end_offset &&
+      if (offset + size <= std::min(end_offset, observation.max_end_offset) &&
           source.find_first_occurrence(offset + observation.sample_offset) == content_offset) {
         return offset;
       }

@@ -10,15 +10,19 @@ class InputLog {
  public:
   // What is known of a segment from outside of its publisher.
   struct Observation {
-    std::size_t input_segment_count = 0;  // Of this log, when the segment got its number.
-    SourcePosition sample_position;       // Any occurrence of some of its bytes.
-    std::int64_t sample_offset = 0;       // Of those bytes in the segment.
-    std::int64_t size = 0;                // 0 if unknown.
+    std::size_t input_segment_count = 0;      // Of this log, when the segment got its number.
+    SourcePosition sample_position;           // Any occurrence of some of its bytes.
+    std::int64_t sample_offset = 0;           // Of those bytes in the segment.
+    std::int64_t size = 0;                    // 0 if unknown.
+    std::int64_t max_end_offset = INT64_MAX;  // That of a live input when the segment was published.
   };
 
   void add_input(SourcePosition position, std::int64_t size, bool starts_segment);
 
   [[nodiscard]] std::size_t get_segment_count() const { return segments_.size(); }
+  [[nodiscard]] std::int64_t get_end_offset() const {
+    return segments_.empty() ? INT64_MAX : segments_.back().end_offset;
+  }
   // The offset of the latest occurrence that begins or ends at a cut of the input, and ends at `end_offset` at most.
   [[nodiscard]] std::optional<std::int64_t> find_latest_occurrence(const SourceStream& source,
                                                                    const Observation& observation,

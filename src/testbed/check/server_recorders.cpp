@@ -102,7 +102,9 @@ void PublisherRecorder::record_event(TrueTime time, const Event& event) {
       segment->publish_time = std::min(segment->publish_time, to_record_time(time));
       segment->media_sha256 = published->media_sha256;
       segment->size_bytes = published->commit.media_size;
-      observations_.at(segment->segment).size = segment->size_bytes;
+      ObservedSegment& observed = observations_.at(segment->segment);
+      observed.size = segment->size_bytes;
+      if (!source_.is_file()) observed.max_end_offset = input_log_.get_end_offset();
     }
   } else if (std::holds_alternative<FinishedEvent>(event)) {
     record_.finish_time = to_record_time(time);

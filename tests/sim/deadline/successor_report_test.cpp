@@ -1,6 +1,5 @@
 // Viewers report every segment in time although a successor's positions understate the missing media.
 #include <fmt/core.h>
-#include <gmock/gmock.h>
 
 #include "sim/support/simulation_fixture.h"
 
@@ -38,7 +37,7 @@ TEST(SuccessorReportTest, OmissionOnFillerIsReportedByItsDeadline) {
     seed = 30009
     duration_s = 24
     stream = {bitrate_kbps = 300}
-    publisher = {site = "east", keeps_state = true}
+    publisher = {site = "east", keeps_state = true, declares_feed_delay = true}
     encoder = [{action = "filler", at_s = 2, duration_s = 17}]
     seeders = [
       {name = "east_edge", site = "east", count = 3, upload_cap_mbps = 50},
@@ -55,8 +54,7 @@ TEST(SuccessorReportTest, OmissionOnFillerIsReportedByItsDeadline) {
   EXPECT_LE(report.total.skipped_segments, 3 * 4);  // The report costs no further segment.
 }
 
-// Expected failure: the estimate of the gap is 0, so the successor's first segment counts as a copy of the lost one.
-TEST(SuccessorReportTest, KnownIssueLastSegmentBeforeARestartOnALoopIsNotReported) {
+TEST(SuccessorReportTest, LastSegmentBeforeARestartOnALoopIsReported) {
   const Report report = simulate_two_sites(R"(seed = 6374
       duration_s = 20
       stream = {bitrate_kbps = 300, size_variation = 0.3}
@@ -65,11 +63,10 @@ TEST(SuccessorReportTest, KnownIssueLastSegmentBeforeARestartOnALoopIsNotReporte
       faults = [{at_s = 6.79, duration_s = 0.85, action = "kill", target = "active_publisher"},
                 {at_s = 9.16, duration_s = 0.75, action = "kill", target = "east", count = "all"},
                 {at_s = 9.16, duration_s = 0.75, action = "kill", target = "west", count = "all"}])");
-  EXPECT_THAT(format_report_summary(report), testing::HasSubstr("neither played"));
+  EXPECT_EQ(report.violations.counts[static_cast<std::size_t>(Promise::kDeadline)], 0) << format_report_summary(report);
 }
 
-// Expected failure: a viewer dates the successor's first segment by its ingest time, seconds after its broadcast time.
-TEST(SuccessorReportTest, KnownIssueSegmentOfASuccessorsBacklogIsReportedLate) {
+TEST(SuccessorReportTest, SegmentAfterTwoRestartsOnALoopIsReportedInTime) {
   const Report report = simulate_two_sites(R"(seed = 5511
       duration_s = 28
       stream = {bitrate_kbps = 300, keyframe_interval_s = 2}
@@ -78,7 +75,7 @@ TEST(SuccessorReportTest, KnownIssueSegmentOfASuccessorsBacklogIsReportedLate) {
       faults = [{at_s = 7.19, duration_s = 0.84, action = "kill", target = "active_publisher"},
                 {at_s = 11.38, duration_s = 7.13, action = "kill", target = "east", count = "all"},
                 {at_s = 11.38, duration_s = 7.13, action = "kill", target = "west", count = "all"}])");
-  EXPECT_THAT(format_report_summary(report), testing::HasSubstr("ms after its deadline; it could know"));
+  EXPECT_EQ(report.violations.counts[static_cast<std::size_t>(Promise::kDeadline)], 0) << format_report_summary(report);
 }
 
 }  // namespace

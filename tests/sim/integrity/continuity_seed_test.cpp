@@ -1,4 +1,5 @@
-// Open bugs that `bench/search_scenarios.py --ranges continuity` has found. Each test fails once its bug is fixed.
+// Scenarios of `bench/search_scenarios.py --ranges continuity` and `copies`, which need the rules for an unknown lag.
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include "sim/support/simulation_fixture.h"
@@ -6,11 +7,59 @@
 namespace braidcast {
 namespace {
 
-double count_defects(std::string_view scenario_text, const std::string& kind) {
-  return simulate_scenario(scenario_text).report.diagnostics.at("continuity/defects/" + kind);
+void expect_true_reports(std::string_view scenario_text) {
+  const Report report = simulate_scenario(scenario_text).report;
+  for (const std::string key :
+       {"defects/repetitions", "defects/false_bounds", "defects/unreported_losses", "ambiguous_defect_count"})
+    EXPECT_EQ(report.diagnostics.at("continuity/" + key), 0) << key << scenario_text;
+  EXPECT_GT(report.total.viewer_segments, report.total.skipped_segments);
 }
 
-TEST(ContinuitySeedTest, KnownIssueLateCopyOfALoopRepeatsAnIterationAtATakeover) {
+TEST(ContinuitySeedTest, NoUndeclaredDelayRepeatsALoop) {
+  for (const double period_s : {0.5, 2.0, 12.0}) {
+    for (const int offset_ms : {-12'000, -2200, 2200, 6000, 12'000}) {
+      expect_true_reports(fmt::format(R"(
+        duration_s = 44
+        stream = {{bitrate_kbps = 100}}
+        publisher = {{standby = true, standby_offset_ms = {}}}
+        encoder = [{{action = "loop", at_s = 0, duration_s = 44, period_s = {}}}]
+        seeders = [{{name = "edge", count = 3, upload_cap_mbps = 50}}]
+        viewers = [{{name = "home", count = 1}}]
+        faults = [{{at_s = 27.5, action = "kill", target = "active_publisher"}}])",
+                                      offset_ms, period_s));
+    }
+  }
+}
+
+TEST(ContinuitySeedTest, LateCopyOfALoopThatOnlyTimestampsHaveShownRepeatsNothing) {
+  constexpr std::string_view kText = R"(
+    seed = 2134
+    duration_s = 12
+    stream = {bitrate_kbps = 300, keyframe_interval_s = 2}
+    publisher = {site = "east", keeps_state = true, standby = true, standby_site = "east", standby_offset_ms = 4218}
+    encoder = [{action = "loop", at_s = 3, duration_s = 13, period_s = 4}]
+    seeders = [{name = "edge", site = "east", count = 6, upload_cap_mbps = 50}]
+    viewers = [{name = "home", count = 1}]
+    faults = [{at_s = 7.06, duration_s = 1.76, action = "kill", target = "east", count = "all"}]
+  )";
+  expect_true_reports(kText);
+}
+
+TEST(ContinuitySeedTest, LateCopyFromBeforeAnEncoderRestartRepeatsNothing) {
+  constexpr std::string_view kText = R"(
+    seed = 900977
+    duration_s = 34
+    stream = {bitrate_kbps = 300}
+    publisher = {site = "east", keeps_state = true, standby = true, standby_site = "east", standby_offset_ms = 2989}
+    encoder = [{action = "stall", at_s = 29.29, duration_s = 0.62}, {action = "restart", at_s = 32.48, duration_s = 0.23}]
+    seeders = [{name = "edge", site = "east", count = 6, upload_cap_mbps = 50}]
+    viewers = [{name = "home", count = 1}]
+    faults = [{at_s = 27.89, duration_s = 5.56, action = "kill", target = "east", count = "all"}]
+  )";
+  expect_true_reports(kText);
+}
+
+TEST(ContinuitySeedTest, LateCopyOfALoopRepeatsNothingAtATakeover) {
   constexpr std::string_view kText = R"(
     seed = 30579
     duration_s = 18
@@ -23,10 +72,10 @@ TEST(ContinuitySeedTest, KnownIssueLateCopyOfALoopRepeatsAnIterationAtATakeover)
     viewers = [{name = "home", count = 1}]
     faults = [{at_s = 4.87, action = "lose_feed", target = "active_publisher"}]
   )";
-  EXPECT_GT(count_defects(kText, "repetitions"), 0);
+  expect_true_reports(kText);
 }
 
-TEST(ContinuitySeedTest, KnownIssueLateCopyOfALoopRepeatsMediaAtTheEndOfTheStream) {
+TEST(ContinuitySeedTest, LateCopyOfALoopRepeatsNothingAtTheEndOfTheStream) {
   constexpr std::string_view kText = R"(
     seed = 32085
     duration_s = 12
@@ -39,10 +88,10 @@ TEST(ContinuitySeedTest, KnownIssueLateCopyOfALoopRepeatsMediaAtTheEndOfTheStrea
     ]
     viewers = [{name = "home", count = 1}]
   )";
-  EXPECT_GT(count_defects(kText, "repetitions"), 0);
+  expect_true_reports(kText);
 }
 
-TEST(ContinuitySeedTest, KnownIssueLateCopyOfALoopRepeatsMediaAfterARestartOfAllServers) {
+TEST(ContinuitySeedTest, LateCopyOfALoopRepeatsNothingAfterARestartOfAllServers) {
   constexpr std::string_view kText = R"(
     seed = 31578
     duration_s = 28
@@ -58,10 +107,10 @@ TEST(ContinuitySeedTest, KnownIssueLateCopyOfALoopRepeatsMediaAfterARestartOfAll
       {at_s = 26.6, action = "kill", target = "west", count = "all"},
     ]
   )";
-  EXPECT_GT(count_defects(kText, "repetitions"), 0);
+  expect_true_reports(kText);
 }
 
-TEST(ContinuitySeedTest, KnownIssueLateCopyOfAStillPictureRepeatsMediaAfterBothPublishersRestart) {
+TEST(ContinuitySeedTest, LateCopyOfAStillPictureRepeatsNothingAfterBothPublishersRestart) {
   constexpr std::string_view kText = R"(
     seed = 31305
     duration_s = 13
@@ -77,10 +126,10 @@ TEST(ContinuitySeedTest, KnownIssueLateCopyOfAStillPictureRepeatsMediaAfterBothP
       {at_s = 5.51, duration_s = 6.49, action = "kill", target = "west", count = "all"},
     ]
   )";
-  EXPECT_GT(count_defects(kText, "repetitions"), 0);
+  expect_true_reports(kText);
 }
 
-TEST(ContinuitySeedTest, KnownIssueLateCopyOfALoopHasAFalseBoundAfterASplit) {
+TEST(ContinuitySeedTest, LateCopyOfALoopHasTrueBoundsAfterASplit) {
   constexpr std::string_view kText = R"(
     seed = 31364
     duration_s = 49
@@ -96,10 +145,10 @@ TEST(ContinuitySeedTest, KnownIssueLateCopyOfALoopHasAFalseBoundAfterASplit) {
       {at_s = 32.99, duration_s = 7.23, action = "split", target = "west"},
     ]
   )";
-  EXPECT_GT(count_defects(kText, "false_bounds"), 0);
+  expect_true_reports(kText);
 }
 
-TEST(ContinuitySeedTest, KnownIssueStallOfALoopCountsAsMissingMediaAfterASplit) {
+TEST(ContinuitySeedTest, StallOfALoopHasTrueBoundsAfterASplit) {
   constexpr std::string_view kText = R"(
     seed = 30101
     duration_s = 12
@@ -118,7 +167,7 @@ TEST(ContinuitySeedTest, KnownIssueStallOfALoopCountsAsMissingMediaAfterASplit) 
       {at_s = 7.32, duration_s = 0.68, action = "kill", target = "active_publisher"},
     ]
   )";
-  EXPECT_GT(count_defects(kText, "false_bounds"), 0);
+  expect_true_reports(kText);
 }
 
 }  // namespace

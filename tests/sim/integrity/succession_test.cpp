@@ -789,12 +789,12 @@ TEST(SuccessionTest, CopyThatLagsByTheWholeStreamAndRestartedEncoderGiveTheSameO
 TEST(SuccessionTest, BoundsCoverAnEarlierCopyAndAnEncoderWithCloseTimestamps) {
   const SuccessionResult result =
       simulate_succession({{{.lag = 3s, .kill_time = 6400ms}, {.start_time = 7s, .encoder = 1}}, 23s});
-  for (const Duration missing_duration : {1s, 4s}) expect_bounded_gap(result, missing_duration, 3800ms);
+  for (const Duration missing_duration : {1s, 4s}) expect_bounded_gap(result, missing_duration, 13'800ms);
 }
 
 TEST(SuccessionTest, BoundsCoverACopyThatLagsByTheWholeStreamAndARestartedEncoder) {
   const SuccessionResult result = simulate_succession({{{.kill_time = 2500ms}, {.start_time = 8s, .lag = 5s}}, 16s});
-  for (const Duration missing_duration : {1s, 6s}) expect_bounded_gap(result, missing_duration, 5800ms);
+  for (const Duration missing_duration : {1s, 6s}) expect_bounded_gap(result, missing_duration, 18'800ms);
 }
 
 // The second publisher gets the bytes and times of a copy that lags by 11 s, and omits the 8 s that match.
@@ -802,7 +802,7 @@ TEST(SuccessionTest, OmissionOfAClipThatIsSentAgainWithinTheLagOfACopyIsReported
   const SuccessionResult result =
       simulate_succession({{{.shutdown_time = 9s, .input_duration = 8s}, {.start_time = 10s, .lag = 11s}}, 30s});
   expect_all_frames(result);
-  for (const Duration missing_duration : {0s, 11s}) expect_bounded_gap(result, missing_duration, 11'800ms);
+  for (const Duration missing_duration : {0s, 11s}) expect_bounded_gap(result, missing_duration, 23'800ms);
 }
 
 TEST(SuccessionTest, WarmStandbyProvesItsContinuationAtAnyLagAndWallClock) {
@@ -843,10 +843,18 @@ TEST(SuccessionTest, LoopedInputContinuesInTheSameIteration) {
                                .start_time = kind == kFile ? 7s : 0s,
                                .lag = 300ms,
                                .loop_duration = 2s,
-                               .is_standby = true}}});
+                               .is_standby = true,
+                               .feed_delay = 0s}}});
     EXPECT_EQ(sum_played_duration(result, 0), 12s) << result.log;
     EXPECT_EQ(result.skipped_duration, 0s);
   }
+}
+
+TEST(SuccessionTest, EndOfALoopThatIsOmittedAsAPossibleRepeatIsReported) {
+  const SuccessionResult result =
+      simulate_succession({{{.kind = kPipe, .start_time = -500ms, .kill_time = 9500ms, .loop_duration = 2s},
+                            {.kind = kPipe, .lag = 300ms, .loop_duration = 2s, .is_standby = true}}});
+  EXPECT_LT(abs(sum_played_duration(result, 0) + result.skipped_duration - 12s), 100ms) << result.log;
 }
 
 // A standby joins a looped pipe of 45 s at `start_time`, and takes over at 27.6 s.
@@ -878,10 +886,10 @@ TEST(SuccessionTest, StandbyThatJoinsALoopedFeedContinuesInTheSameIteration) {
 
 TEST(SuccessionTest, StandbyWithAnUndeclaredDelayOnALoopRepeatsNothingAndReportsTrueBounds) {
   for (const auto& [loop_duration, lag] :
-       {std::pair(4s, 2500ms), {6s, -2000ms}, {6s, 2000ms}, {10s, -2000ms}, {10s, 2000ms}}) {
+       {std::pair(4s, 2500ms), {2s, 2200ms}, {6s, -2000ms}, {6s, 2000ms}, {10s, -2000ms}, {10s, 2000ms}}) {
     const SuccessionResult result = simulate_late_standby_on_loop(loop_duration, 13'800ms, lag);
     SCOPED_TRACE(fmt::format("loop_duration={} lag={}", loop_duration / 1ms, lag / 1ms));
-    expect_bounded_gap(result, 45s - sum_played_duration(result, 0), 2 * kMaxCopyLag);
+    expect_bounded_gap(result, 45s - sum_played_duration(result, 0), 2 * kUnknownLag.max);
     if (loop_duration == 4s) {
       EXPECT_THAT(result.log, HasSubstr("--feed-delay-ms"));
     }
@@ -895,36 +903,73 @@ TEST(SuccessionTest, DeclaredDelayOfWholeIterationsKeepsTheIteration) {
   }
 }
 
-// The standby must continue in the first history, and would have to omit an iteration in the second.
+// Continuing at the match without a lag would be exact in the first history, and repeat an iteration in the second.
 TEST(SuccessionTest, UndeclaredDelayOfOneIterationGivesTheSameCommits) {
   std::vector<Commit> without_delay = simulate_late_standby_on_loop(2s, 13'800ms, 0s).commits;
   std::vector<Commit> with_delay = simulate_late_standby_on_loop(2s, 13'800ms, 2s).commits;
-  ASSERT_GT(without_delay.size(), 40);
-  without_delay.resize(40);
-  with_delay.resize(40);
+  ASSERT_GT(without_delay.size(), 31);
+  EXPECT_NE(without_delay[30].run, without_delay.front().run);
+  without_delay.resize(31);
+  with_delay.resize(31);
   EXPECT_EQ(without_delay, with_delay);
+}
+
+// The first history requires an exact takeover, which loses an iteration in the second. In the third and the fourth,
+// a clip that is sent again must play, and a copy beyond the longest lag must not.
+TEST(SuccessionTest, AmbiguitiesOfTheCheckerGiveTheSameCommits) {
+  const auto list_commits = [](const PublisherPlan& first, const PublisherPlan& second, std::size_t count) {
+    std::vector<Commit> commits = simulate_succession({{first, second}, 22s}).commits;
+    EXPECT_GE(commits.size(), count);
+    commits.resize(count);
+    EXPECT_NE(commits.back().descriptor.epoch, commits.front().descriptor.epoch);
+    return commits;
+  };
+  const PublisherPlan primary{.kill_time = 6500ms, .input_duration = 40s};
+  EXPECT_EQ(list_commits(primary, {.start_time = 1s, .input_duration = 40s, .is_standby = true}, 9),
+            list_commits(
+                primary,
+                {.start_time = 1s, .lag = -10s, .input_duration = 40s, .loop_duration = 10s, .is_standby = true}, 9));
+  EXPECT_EQ(list_commits(primary, {.start_time = 14s, .input_duration = 40s, .loop_duration = 14s}, 9),
+            list_commits(primary, {.start_time = 14s, .lag = 14s, .input_duration = 40s}, 9));
 }
 
 TEST(SuccessionTest, StandbyThatJoinsALoopAtAnyPointLosesNothing) {
   for (Duration start_time = 17s; start_time < 19s; start_time += 160ms) {
-    const SuccessionResult result = simulate_late_standby_on_loop(6s, start_time, 0s);
+    const SuccessionResult result = simulate_late_standby_on_loop(6s, start_time, 0s, 0s);
     EXPECT_EQ(sum_played_duration(result, 0), 45s) << result.log;
     EXPECT_THAT(result.gaps, testing::IsEmpty()) << result.log;
   }
 }
 
 TEST(SuccessionTest, RestartOnALoopedFeedReportsWhatItOmits) {
-  const auto simulate_restart = [](Duration kill_time, Duration start_time) {
+  const auto simulate_restart = [](Duration kill_time, Duration start_time, std::optional<Duration> feed_delay) {
     return simulate_succession({{{.kind = kPipe, .kill_time = kill_time, .input_duration = 45s, .loop_duration = 7s},
-                                 {.kind = kPipe, .start_time = start_time, .input_duration = 45s, .loop_duration = 7s}},
+                                 {.kind = kPipe,
+                                  .start_time = start_time,
+                                  .input_duration = 45s,
+                                  .loop_duration = 7s,
+                                  .feed_delay = feed_delay}},
                                 62s});
   };
-  const SuccessionResult result = simulate_restart(19'500ms, 22'300ms);
-  expect_bounded_gap(result, 45s - sum_played_duration(result, 0), 2 * kDatingTolerance);
-  EXPECT_LT(abs(sum_played_duration(result, 0) + result.skipped_duration - 45s), 100ms);
-  // Within the first iteration, nothing shows the loop.
-  const SuccessionResult early = simulate_restart(5500ms, 8300ms);
-  expect_bounded_gap(early, 45s - sum_played_duration(early, 0), 7800ms);
+  for (const std::optional<Duration> feed_delay : {std::optional<Duration>(0s), std::optional<Duration>()}) {
+    const SuccessionResult result = simulate_restart(19'500ms, 22'300ms, feed_delay);
+    expect_bounded_gap(result, 45s - sum_played_duration(result, 0), feed_delay ? 1500ms : 19'800ms);
+    EXPECT_LT(abs(sum_played_duration(result, 0) + result.skipped_duration - 45s), 100ms);
+    // Within the first iteration, nothing shows the loop.
+    const SuccessionResult early = simulate_restart(5500ms, 8300ms, feed_delay);
+    expect_bounded_gap(early, 45s - sum_played_duration(early, 0), feed_delay ? 7800ms : 19'800ms);
+  }
+}
+
+TEST(SuccessionTest, LateStandbyIsExactSoonAfterItsStart) {
+  // It has the stream from its first byte, or the timestamps have been regular for too long to be those of a loop.
+  for (const auto& [start_time, kill_time] : {std::pair(-1000ms, 9500ms), {30'000ms, 34'500ms}}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kill_time = kill_time, .input_duration = 44s},
+                              {.start_time = start_time, .lag = 5s, .input_duration = 44s, .is_standby = true}},
+                             60s});
+    expect_whole_source(result, 44s);
+  }
 }
 
 TEST(SuccessionTest, TakeoverBeforeTheFirstCommitLosesNothing) {

@@ -31,11 +31,13 @@ TEST(ScenarioInputTest, RestartOnALoopHasATrueGap) {
   EXPECT_GE(report.total.skipped_segments, 3);
 }
 
-TEST(ScenarioInputTest, DelayOfOneIterationRepeatsItUnlessItIsDeclared) {
-  const std::string keys = "standby = true, standby_offset_ms = 3000";
-  const Report undeclared = simulate_input("live", keys, kLoop, "publisher");
-  EXPECT_GT(undeclared.diagnostics.at("continuity/ambiguous_defect_count"), 0);
-  EXPECT_TRUE(check_report(simulate_input("live", keys + ", declares_feed_delay = true", kLoop, "publisher")));
+TEST(ScenarioInputTest, DelayOfOneIterationCostsAGapUnlessItIsDeclared) {
+  const std::string keys = "standby = true, standby_offset_ms = 3000, declares_feed_delay = ";
+  for (const bool is_declared : {false, true}) {
+    const Report report = simulate_input("live", keys + (is_declared ? "true" : "false"), kLoop, "publisher");
+    EXPECT_TRUE(check_report(report));
+    EXPECT_EQ(report.total.skipped_segments == 0, is_declared);
+  }
 }
 
 // Release 0.3.0 accepted up to 39,352 kbit/s.

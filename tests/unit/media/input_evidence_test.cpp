@@ -483,13 +483,11 @@ TEST_F(OtherMediaTest, RestartAtTheSameTimestampsIsPlayedWhole) {
   }
 }
 
-// Expected failure: timestamps before the first published one pass for those of a late copy, and are not held until the
-// bytes disprove that.
-TEST_F(OtherMediaTest, KnownIssueRestartLosesTheTimestampsBeforeThePublisherJoined) {
+TEST_F(OtherMediaTest, RestartKeepsTheTimestampsBeforeThePublisherJoined) {
   send_two_runs(2s);
   const SegmentRecorder recorder = ingest_datagrams(datagrams);
   EXPECT_THAT(recorder.gaps, ElementsAre(testing::Le(3280ms)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(recorder.join_media() == join_datagrams(datagrams)), "join_media");
+  EXPECT_TRUE(recorder.join_media() == join_datagrams(datagrams));
 }
 
 TEST_F(FeedCopyTest, CopyThatBeginsBeforeTheFirstSenderDidRepeatsNothing) {
@@ -837,16 +835,16 @@ TEST_F(ConstantRateTest, DuplicatedNullPacketsAreDiscarded) {
 
 // The fault turns one valid stream into the datagrams and arrival times of another. A receiver must deliver the second
 // unchanged, so it cannot report the fault of the first.
-// Expected failure: DuplicateFilter takes the later iterations for duplicates of the network.
-TEST_F(InputEvidenceTest, KnownIssueLoopOfUnderASecondIsDiscardedOnPlainUdp) {
+TEST_F(InputEvidenceTest, LoopOfUnderASecondIsExactOnPlainUdp) {
   constexpr Duration kPeriod = 800ms;
   encode_until(kPeriod);
   const Datagrams iteration = datagrams;
   for (int index = 1; index < 10; ++index) {
     for (const TimedDatagram& datagram : iteration) datagrams.emplace_back(datagram).time += index * kPeriod;
   }
-  const Bytes media = ingest_datagrams(datagrams).join_media();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(media == join_datagrams(datagrams)), "join_datagrams");
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_TRUE(recorder.join_media() == join_datagrams(datagrams));
+  EXPECT_THAT(recorder.gaps, IsEmpty());
   const Bytes source = join_datagrams(datagrams);
   add_rtp_headers(datagrams);
   EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == source);

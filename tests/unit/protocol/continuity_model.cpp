@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <span>
-#include <tuple>
 #include <utility>
 
 #include "protocol/feed_lock.h"
@@ -12,7 +11,6 @@
 namespace braidcast {
 namespace {
 
-using Evidence = FeedLock::Evidence;
 using enum ModelMutation;
 
 constexpr int kSegmentCount = 32;
@@ -34,6 +32,7 @@ struct History {
   int heard_count = 0;    // The commits that the standby knows. The primary may go on, as in a split network.
   Outage primary_outage;  // Of its input.
   Outage standby_outage;
+  bool is_delay_declared = false;  // Then `lag` is within the dating tolerance.
 };
 
 struct Arrival {
@@ -84,6 +83,7 @@ std::vector<ModelCommit> publish_arrivals(std::span<const Arrival> arrivals, Seg
     commit.digest = arrival.digest;
     commit.previous_digest = continues_bytes ? previous.digest : 0;
     commit.end_timestamp = arrival.get_end_timestamp();
+    commit.flags.has_irregular_timestamps = arrival.digest != static_cast<MediaDigest>(arrival.source_index) + 1;
     commit.offset = gap ? 0 : previous.get_end_offset();
     if (gap) {
       commit.previous_run = previous.run;
@@ -103,12 +103,10 @@ class ModelStandby {
   ModelStandby(const History& history, std::span<const ModelCommit> heard, ModelMutation mutation)
       : input_(receive_feed(history.loop_length, history.lag, history.start_index, history.standby_outage)),
         heard_(heard),
-        mutation_(mutation) {
-    const auto is_repeated = [&](const Commit& commit) {
-      return std::ranges::count(heard, commit.digest, &Commit::digest) > 1;
-    };
-    if (std::ranges::any_of(heard, is_repeated)) loop_period_ = 1s * history.loop_length;
-  }
+        mutation_(mutation),
+        is_looping_(std::ranges::any_of(heard, [&](const Commit& commit) {
+          return std::ranges::count(heard, commit.digest, &Commit::digest) > 1;
+        })) {}
 
   // Decides again after each segment of the input, until it finds where to continue.
   [[nodiscard]] std::vector<ModelCommit> take_over() const {
@@ -128,65 +126,72 @@ class ModelStandby {
     for (const Arrival& arrival : input) {
       const Duration lag = arrival.time - get_time(commit);
       if (arrival.digest == commit.digest && abs(lag) <= max_lag)
-        result.matches.push_back({arrival.offset, arrival.input_run, lag});
-      // The covered lags are those of the last run that begins by the commit's time.
+        result.matches.push_back({arrival.offset - commit.offset, arrival.input_run, lag});
+      // The covered lags are those of the last run that begins by the commit's time, or of the first.
       const Duration run_lag = input[arrival.input_run / kSegmentSize].time - get_time(commit);
-      if (run_lag <= 0s) std::tie(result.min_lag, result.max_lag) = std::pair(run_lag, lag);
+      if (run_lag <= 0s || arrival.input_run == 0) result.covered_lags = {run_lag, lag};
     }
     if (mutation_ == kClosestMatch && !result.matches.empty())
-      result.matches = {std::ranges::min(result.matches, {}, [](const Match& match) { return abs(match.lag); })};
-    if (mutation_ == kPartialWindow) std::tie(result.min_lag, result.max_lag) = std::pair(-1h, 1h);
-    if (mutation_ == kNoDelayMeasurement) result.max_lag = std::min<Duration>(result.max_lag, 1s);
+      result.matches = {std::ranges::min(result.matches, {}, [](const Alignment& match) { return abs(match.lag); })};
+    if (mutation_ == kPartialWindow) result.covered_lags = {-1h, 1h};
+    if (mutation_ == kNoDelayMeasurement) result.covered_lags.max = std::min<Duration>(result.covered_lags.max, 0s);
     return result;
   }
 
-  [[nodiscard]] bool ends_lock(const Arrival& arrival, const FeedLock& lock) const {
-    return arrival.input_run != lock.input_run && mutation_ != kLockSurvivesLoss;
+  [[nodiscard]] bool ends_alignment(const Arrival& arrival, const Alignment& alignment) const {
+    return arrival.input_run != alignment.input_run && mutation_ != kLockSurvivesLoss;
   }
 
-  [[nodiscard]] std::optional<FeedLock> compute_lock(std::span<const Arrival> input) const {
+  // Also returns the lags that remain possible.
+  [[nodiscard]] std::pair<std::optional<FeedLock>, LagRange> compute_lock(std::span<const Arrival> input) const {
+    const bool is_declared = heard_.back().flags.is_delay_declared;
     std::optional<FeedLock> lock;
-    std::optional<FeedLock> ambiguous_lock;  // The delay of a loop stays unknown when the stream begins a new run.
+    LockContext context{.known_lag = is_declared ? std::optional<Duration>(0s) : std::nullopt};
+    LagRange lags = kUnknownLag;
     for (const Commit& commit : heard_) {
-      SearchResult result = search_input(input, commit);
-      if (const std::size_t index = lock && lock->evidence != Evidence::kAmbiguous
-                                        ? (commit.offset + lock->displacement) / kSegmentSize
-                                        : SIZE_MAX;
-          index < input.size()) {
-        result.contradicts_lock = input[index].digest != commit.digest || ends_lock(input[index], lock.value());
+      const SearchResult result = search_input(input, commit);
+      if (lock) {
+        std::erase_if(lock->alignments, [&](const Alignment& alignment) {
+          const std::size_t index = (commit.offset + alignment.displacement) / kSegmentSize;
+          return commit.offset == 0 || (index < input.size() && (input[index].digest != commit.digest ||
+                                                                 ends_alignment(input[index], alignment)));
+        });
+        if (lock->alignments.empty()) lock.reset();
       }
-      const std::optional<FeedLock> updated_lock = update_lock(lock, commit, result);
-      lock = loop_period_ && mutation_ != kClosestMatch
-                 ? restrict_lock_to_loop(updated_lock, lock, commit, result, *loop_period_)
-                 : updated_lock;
-      if (lock && loop_period_ && abs(lock->lag) > kDatingTolerance)
-        ambiguous_lock = {.evidence = Evidence::kAmbiguous};
+      context.previous_offset = commit.offset > 0 ? std::optional(commit.offset - kSegmentSize) : std::nullopt;
+      context.regular_duration = commit.flags.has_irregular_timestamps ? 0s : context.regular_duration + 1s;
+      context.is_looping = is_looping_ && mutation_ != kClosestMatch;
+      context.max_lag = limit_lag(lags.max, result);
+      lock = update_lock(lock, commit, result, context);
+      lags.max = std::max({context.max_lag, lock ? lock->get_latest().lag : 0s, kDatingTolerance});
     }
-    return lock ? lock : ambiguous_lock;
+    return {lock, is_declared || mutation_ == kNoLateCopySearch ? kKnownLag : lags};
   }
 
   [[nodiscard]] std::vector<ModelCommit> continue_stream(std::span<const Arrival> input) const {
     const Commit& last = heard_.back();
-    const std::optional<FeedLock> lock = compute_lock(input);
-    const bool is_ambiguous = lock && lock->evidence == Evidence::kAmbiguous;
-    // Its own iteration may be about to arrive.
-    if (lock && lock->evidence == Evidence::kTentative && input.back().time - get_time(last) <= kDatingTolerance)
-      return {};
+    const auto [lock, lags] = compute_lock(input);
+    const bool is_regular = !last.flags.has_irregular_timestamps;
     std::size_t index = 0;
-    if (lock && !is_ambiguous) {
-      index = (last.get_end_offset() + lock->displacement) / kSegmentSize;
+    if (lock) {
+      const Alignment& latest = lock->get_latest();
+      // Its own iteration may be about to arrive.
+      if (!lock->is_exact() && input.back().time - get_time(last) <= kDatingTolerance) return {};
+      index = (last.get_end_offset() + latest.displacement) / kSegmentSize;
       if (index > input.size() || index == input_.size()) return {};
-      if (!ends_lock(input_[index], *lock)) {
-        std::optional<Gap> gap = Gap{0s, 0s, lock->get_max_omission()};
-        if (lock->evidence == Evidence::kProven || mutation_ == kSilentOmission) gap.reset();
+      const bool is_latest = lock->is_exact() || is_regular || lags.max <= std::max(latest.lag, kDatingTolerance);
+      if (is_latest && !ends_alignment(input_[index], latest)) {
+        const bool is_lag_confirmed = is_regular && abs(latest.lag) <= kDatingTolerance;
+        std::optional<Gap> gap = Gap{0s, 0s, latest.lag - (is_lag_confirmed ? kKnownLag : lags).min};
+        if (lock->is_exact() || mutation_ == kSilentOmission) gap.reset();
         return publish_arrivals(std::span(input_).subspan(index), kSecondEpoch, last, gap, true);
       }
     }
     for (; index < input.size(); ++index) {
       const Duration interval = input[index].time - get_time(last) - last.duration;
       std::optional<Duration> step = compute_timestamp_step(last, input[index].get_end_timestamp(), 1s);
-      if (loop_period_ || mutation_ == kNoLateCopySearch) step.reset();
-      std::optional<Gap> gap = measure_unproven_gap(interval, step, is_ambiguous ? kMaxCopyLag : kDatingTolerance);
+      if (is_looping_ || mutation_ == kNoLateCopySearch) step.reset();
+      std::optional<Gap> gap = measure_unproven_gap(last, interval, step, lags);
       if (!gap && mutation_ == kNoGuardInterval && interval > -kDatingTolerance) gap = Gap{0s, 0s, kDatingTolerance};
       if (gap) return publish_arrivals(std::span(input_).subspan(index), kSecondEpoch, last, gap, false);
     }
@@ -196,17 +201,14 @@ class ModelStandby {
   std::vector<Arrival> input_;
   std::span<const ModelCommit> heard_;
   ModelMutation mutation_;
-  std::optional<Duration> loop_period_;  // If the commits show one.
+  bool is_looping_;  // The commits show that.
 };
 
-bool has_undeclared_loop_delay(const History& history) {
-  return history.loop_length != kNoLoop && abs(history.lag) > kDatingTolerance;
-}
-
-// A delay of whole iterations gives the same input as no delay.
-bool is_ambiguous(const History& history) {
-  return has_undeclared_loop_delay(history) &&
-         (abs(history.lag) + kDatingTolerance) % (1s * history.loop_length) <= 2 * kDatingTolerance;
+// Until the stream has passed the end of its first iteration, a copy that is whole iterations early gives the same
+// input as a copy of a feed that does not loop.
+bool is_ambiguous(const History& history, const Commit& last_heard) {
+  return !last_heard.flags.has_irregular_timestamps && history.lag < -kDatingTolerance &&
+         history.lag + 1s * history.loop_length <= kUnknownLag.max;
 }
 
 // Requirement 2: a feed that does not loop, and an input that has covered the lag on both sides of a commit.
@@ -222,24 +224,19 @@ class ModelChecker {
   explicit ModelChecker(ModelMutation mutation) : mutation_(mutation) {}
 
   void check_history(const History& history) {
-    Commit origin{.descriptor = {.timeline = kFirstEpoch}, .run = kFirstEpoch};
+    Commit origin{.descriptor = {.timeline = kFirstEpoch},
+                  .flags = {.is_delay_declared = history.is_delay_declared},
+                  .run = kFirstEpoch};
+    if (history.is_delay_declared && abs(history.lag) > kDatingTolerance) return;
     const std::vector<ModelCommit> primary = publish_arrivals(
         receive_feed(history.loop_length, 0s, 0, history.primary_outage), kFirstEpoch, origin, std::nullopt, false);
     if (history.heard_count >= std::ssize(primary)) return;
-    ++(is_ambiguous(history) ? result_.ambiguous_history_count : result_.history_count);
-    if (is_ambiguous(history)) return;
     const auto heard = std::span(primary).first(history.heard_count);
+    ++(is_ambiguous(history, heard.back()) ? result_.ambiguous_history_count : result_.history_count);
+    if (is_ambiguous(history, heard.back())) return;
     const std::vector<ModelCommit> standby = ModelStandby(history, heard, mutation_).take_over();
     if (requires_exact_takeover(history) && (standby.empty() || standby.front().run != heard.back().run))
       add_defect("needless_break", history, "");
-    // Such a delay is known only modulo the loop, so requirement 3 alone applies: the successor repeats nothing.
-    // An input that begins with media which the stream lacks shows no delay at all.
-    if (has_undeclared_loop_delay(history)) {
-      if (!standby.empty() && standby.front().source_index <= heard.back().source_index &&
-          std::ranges::count(heard, standby.front().source_index, &ModelCommit::source_index) > 0)
-        add_defect("repetition", history, fmt::format("it resumes at {}", standby.front().source_index));
-      return;
-    }
     for (const ModelCommit& second : standby) {
       for (const ModelCommit& first : primary) {
         check_pair(history, first, second);
@@ -292,7 +289,8 @@ std::optional<History> decode_history(std::size_t index) {
                         static_cast<int>(take_digit(kSegmentCount)),
                         static_cast<int>(take_digit(kSegmentCount)) + 1,
                         select_value(kOutages),
-                        select_value(kOutages)};
+                        select_value(kOutages),
+                        take_digit(2) == 1};
   return index == 0 ? std::optional(history) : std::nullopt;
 }
 

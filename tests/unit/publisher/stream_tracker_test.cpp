@@ -56,6 +56,7 @@ class StreamTrackerTest : public testing::Test {
 
   // The input joins a loop of 4 s at 9 s. Returns the commit that ends at 16 s, as the input does.
   Commit join_looped_feed() {
+    config_.declared_feed_delay = 0s;
     Commit commit;
     now_ += 9s;
     for (int index = 0; index < 16; ++index) {
@@ -125,6 +126,7 @@ TEST_F(StreamTrackerTest, DamagedSegmentOfALoopedFeedKeepsItsIteration) {
 }
 
 TEST_F(StreamTrackerTest, InputOutageOfOverOneIterationKeepsTheLiveIteration) {
+  config_.declared_feed_delay = 0s;
   Commit commit;
   for (int index = 0; index < 20; ++index) {
     if (index == 14) {
@@ -138,6 +140,7 @@ TEST_F(StreamTrackerTest, InputOutageOfOverOneIterationKeepsTheLiveIteration) {
 }
 
 TEST_F(StreamTrackerTest, InputStallOfOverOneIterationMakesALaterCopy) {
+  config_.declared_feed_delay = 0s;
   Commit commit;
   for (int index = 0; index < 20; ++index) {
     if (index == 14) now_ += 5s;
@@ -150,6 +153,7 @@ TEST_F(StreamTrackerTest, InputStallOfOverOneIterationMakesALaterCopy) {
 
 // A takeover has cut the segment at 12 s in two, and the input joins the loop of 5 s two iterations later.
 TEST_F(StreamTrackerTest, ShortSegmentOfAnOldIterationDoesNotFixTheLock) {
+  config_.declared_feed_delay = 0s;
   Commit commit;
   now_ += 22s;
   for (int index = 0; index < 29; ++index) {
@@ -182,17 +186,20 @@ TEST_F(StreamTrackerTest, CopyThatStaysInALoopWhichTheStreamHasLeftRepeatsNothin
   EXPECT_GE(plan_takeover(commit).offset, 13 * kSegmentSize);
 }
 
-TEST_F(StreamTrackerTest, LoopPeriodIsNotMultipliedByMissingCommits) {
-  Commit commit = join_looped_feed();
-  commit.descriptor.position += 8s;
-  add_commit(commit, 0);
-  EXPECT_EQ(tracker_.find_loop_period(), 4s);
+TEST_F(StreamTrackerTest, SecondIterationRevokesTheLockOfTheFirst) {
+  Commit commit;
+  for (int index = 0; index < 6; ++index) {
+    append_segment(index % 4);
+    append_segment(index % 4 + 10, 1ms);
+    commit = add_commit(add_commit(commit, index % 4), index % 4 + 10, 1ms);
+    EXPECT_EQ(tracker_.get_records().rbegin()->second.is_proven(), index > 0 && index < 4) << index;
+  }
 }
 
-TEST_F(StreamTrackerTest, InputShowsThePeriodOfALoopWithOneKnownCommit) {
+TEST_F(StreamTrackerTest, InputShowsALoopWithOneKnownCommit) {
   for (int index = 0; index < 8; ++index) append_segment((index + 2) % 4);
   add_commit({}, 0);
-  EXPECT_EQ(tracker_.find_loop_period(), 4s);
+  EXPECT_TRUE(tracker_.is_looping());
 }
 
 // The next run is a later copy's, and this input has a gap at the time of its commits.

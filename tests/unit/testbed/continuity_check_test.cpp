@@ -107,18 +107,21 @@ TEST_F(ContinuityCheckTest, RestartOnALoopMayEstimateWithinItsBounds) {
   report_skip(1s);
   EXPECT_EQ(check_gap(0s, 12s), "");
   EXPECT_EQ(check_gap(2s, 12s), "wrong_skip_sums");
-  EXPECT_EQ(check_gap(0s, 16s), "wide_bounds");
+  EXPECT_EQ(check_gap(0s, 25s), "");
+  EXPECT_EQ(check_gap(0s, 28s), "wide_bounds");
   EXPECT_EQ(check_without_gap(), "unreported_losses wrong_skip_sums");
+  config.declares_feed_delays = true;
+  EXPECT_EQ(check_gap(0s, 16s), "wide_bounds");
 }
 
-TEST_F(ContinuityCheckTest, RepetitionIsAmbiguousOnlyBeyondTheCopyLagOrByWholeIterations) {
+TEST_F(ContinuityCheckTest, RepetitionIsAmbiguousOnlyBeyondTheCopyLag) {
   take_over(24, 24s);
   const EncoderPeriod loop{EncoderAction::kLoop, 0s, 40s, 3s};
   for (const auto& [settings, expected] : std::vector<std::pair<SourceStream::Settings, std::string>>{
            {{.feed_delays = {0s, 12s}}, "repetitions"},
            {{.feed_delays = {0s, 13s}}, "ambiguous_defect_count"},
            {{.feed_delays = {0s, 7500ms}, .periods = {loop}}, "repetitions"},
-           {{.feed_delays = {0s, 6100ms}, .periods = {loop}}, "ambiguous_defect_count"}}) {
+           {{.feed_delays = {0s, 6100ms}, .periods = {loop}}, "repetitions"}}) {
     config.source = {segment_sizes, settings};
     EXPECT_EQ(check_without_gap(), expected);
     EXPECT_GT(count_violations(Promise::kIntegrity), 0);

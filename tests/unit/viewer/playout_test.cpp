@@ -133,18 +133,16 @@ TEST_F(NewTimelineTest, BoundsCoverALateCopyAndARestartedEncoderWithCloseTimesta
   segment.commit.end_timestamp = 3 * 90'000;
   deliver_segment(segment);
   EXPECT_EQ(sum_reports_until(15s), 1s);
-  for (const Duration duration : {1000ms, 9138ms}) expect_one_gap(duration, 9s);
+  for (const Duration duration : {1000ms, 9138ms}) expect_one_gap(duration, 10s + kMaxCopyLag);
 }
 
-// Expected failure: the viewer suspects a late copy by the timestamps alone, although the digests differ.
-TEST_F(NewTimelineTest, KnownIssueAnotherEncoderWithPlayedTimestampsIsOmittedWithoutATimelyReport) {
+TEST_F(NewTimelineTest, AnotherEncoderWithPlayedTimestampsPlaysAfterATrueSkip) {
   add_sender();
   segment = seal_segment(segment.commit.descriptor, /*encoder=*/1);
   segment.commit.end_timestamp = 90'000;
   deliver_segment(segment);
-  const double reported_duration_s = to_seconds(sum_reports_until(16s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(reported_duration_s, 9.138, 0.02), "reported_duration_s");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(playout.get_played_count(), 2U), "get_played_count");
+  EXPECT_NEAR(to_seconds(sum_reports_until(16s)), 9.138, 0.02);
+  EXPECT_EQ(playout.get_played_count(), 2U);
 }
 
 TEST_F(PlayoutTest, ViewerThatWaitedReportsTheStartOfTheStreamIfItMissesIt) {

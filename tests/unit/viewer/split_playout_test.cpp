@@ -109,7 +109,7 @@ TEST_P(SplitLoopTest, RepeatsNothingAndBoundsWhatItOmits) {
   const Duration missing_duration = 1s * (kCount - static_cast<int>(playout.get_played_count()));
   EXPECT_LE(missing_duration, kMaxCopyLag + 1s);
   EXPECT_NEAR(reported_duration / 1.0s, missing_duration / 1.0s, 0.1);
-  for (const Duration duration : {missing_duration, reported_duration}) expect_one_gap(duration, kMaxCopyLag + 1s);
+  for (const Duration duration : {missing_duration, reported_duration}) expect_one_gap(duration, 2 * kUnknownLag.max);
 }
 
 INSTANTIATE_TEST_SUITE_P(Loops, SplitLoopTest,
@@ -121,12 +121,13 @@ TEST_F(SplitPlayoutTest, LateCopyOfALoopWithoutTimestampsRepeatsNothing) {
   const auto deliver_copy = [&](int index, const Side& side) {
     Segment segment = seal_copy(index, side, /*loop_length=*/4);
     segment.commit.end_timestamp = 0;
+    segment.commit.flags.has_irregular_timestamps = true;
     deliver_segment(segment);
   };
   for (int index = 0; index < 10; ++index) deliver_copy(index, {});
   for (int index = 3; index < kCount; ++index) deliver_copy(index, {.epoch = kNewEpoch, .lag_s = 7});
   advance_time(50s);
-  expect_one_gap(1s * (kCount - static_cast<int>(playout.get_played_count())), 2 * kMaxCopyLag);
+  expect_one_gap(1s * (kCount - static_cast<int>(playout.get_played_count())), 2 * kUnknownLag.max);
 }
 
 TEST_F(SplitPlayoutTest, ReportsOmittedMediaThatEndsBeforeItReachesThePlayedTimestamp) {
@@ -178,7 +179,7 @@ TEST_F(SplitPlayoutTest, CopyThatPrecedesAllKnownSegmentsIsNotRepeated) {
     deliver_segment(seal_copy(index, {.epoch = kNewEpoch, .lag_s = 8, .first_index = -6}));
   advance_time(40s);
   EXPECT_EQ(playout.get_played_count(), 5);
-  expect_one_gap(0s, 9s);
+  expect_one_gap(0s, 9s + kMaxCopyLag);
 }
 
 }  // namespace

@@ -91,7 +91,7 @@ TEST_F(TwoStreamTest, IdleTimeAfterAnUnknownEndIsNotCertainlyMissing) {
   next.commit.history = {};
   deliver_segment(next);
   advance_time(40s);
-  expect_one_gap(2s, 30s);
+  expect_one_gap(2s, 30s + kMaxCopyLag);
 }
 
 TEST_F(TwoStreamTest, ReportsTheRestOfItsStreamAndTheStreamsThatItMissed) {
@@ -148,7 +148,7 @@ TEST_F(LaggingTimelineTest, GapBeforeALeadingTimelineIsMeasuredByItsTimestamps) 
   for (const int index : {9, 10}) deliver_segment(seal_feed(index, kNewEpoch, 0));
   EXPECT_EQ(sum_reports_until(40s), 7s);
   EXPECT_EQ(playout.get_played_count(), 4);
-  expect_one_gap(7s, 7s);
+  expect_one_gap(7s, 7s + kMaxCopyLag);
 }
 
 TEST_F(LaggingTimelineTest, LaggingTimelineWithOtherPositionsRepeatsNothing) {
@@ -156,7 +156,7 @@ TEST_F(LaggingTimelineTest, LaggingTimelineWithOtherPositionsRepeatsNothing) {
   for (int index = 5; index < 10; ++index) deliver_segment(seal_feed(index, kNewEpoch, 3, /*first_index=*/1));
   advance_time(40s);
   EXPECT_EQ(playout.get_played_count(), 10);
-  expect_one_gap(0s, 4s);
+  expect_one_gap(0s, 4s + kMaxCopyLag);
 }
 
 // It equals a copy that is 9 s late.
@@ -168,7 +168,7 @@ TEST_F(LaggingTimelineTest, OmitsAndReportsAClipThatIsSentAgain) {
   for (int index = 0; index < 7; ++index) deliver_segment(seal_feed(index, timeline, 9));
   advance_time(40s);
   EXPECT_EQ(playout.get_played_count(), 7);
-  for (const Duration duration : {0s, 5s}) expect_one_gap(duration, 10s);
+  for (const Duration duration : {0s, 5s}) expect_one_gap(duration, 10s + kMaxCopyLag);
 }
 
 INSTANTIATE_TEST_SUITE_P(Lags, LaggingTimelineTest, testing::Values(2, 5, 11));
