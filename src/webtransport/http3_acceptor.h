@@ -16,7 +16,6 @@ enum class Http3Error : std::uint16_t {
   kClosedCriticalStream = 0x104,
   kFrameUnexpected = 0x105,
   kFrame = 0x106,
-  kExcessiveLoad = 0x107,
   kId = 0x108,
   kSettings = 0x109,
   kMissingSettings = 0x10A,

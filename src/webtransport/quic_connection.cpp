@@ -114,6 +114,7 @@ void QuicConnection::receive_protected_packet(TimePoint now, const Endpoint& sou
     if (source != path_.get_address()) {
       change_path(packet, source);
       path_.add_received_size(bytes.size());
+      send_due_challenge(now);  // Before a reply to the packet's datagrams can use up the amplification limit.
     }
     current_local_id_ = packet.destination_id;
   }
@@ -210,6 +211,13 @@ void QuicConnection::change_path(const ReceivedPacket& packet, const Endpoint& s
   path_.change_address(packet.time, source, rtt_.get_probe_timeout());
 }
 
+void QuicConnection::send_due_challenge(TimePoint now) {
+  if (const std::optional<PathChallenge> challenge = path_.process_timeout(now)) {
+    send_path_frames(now, path_.get_address(), peer_ids_.get_current_id(),
+                     encode_quic_frame({QuicFrameType::kPathChallenge}, *challenge), path_.get_send_budget());
+  }
+}
+
 void QuicConnection::answer_challenges(const ReceivedPacket& packet, const Endpoint& source, std::size_t packet_size) {
   Bytes frames;
   for (const ByteView data : packet.challenges)
@@ -238,10 +246,7 @@ void QuicConnection::process_timeouts(TimePoint now) {
     application_.decryptor->discard_previous_key();
     previous_key_deadline_ = kNever;
   }
-  if (const std::optional<PathChallenge> challenge = path_.process_timeout(now)) {
-    send_path_frames(now, path_.get_address(), peer_ids_.get_current_id(),
-                     encode_quic_frame({QuicFrameType::kPathChallenge}, *challenge), path_.get_send_budget());
-  }
+  send_due_challenge(now);
   for (const EncryptionLevel level : kEncryptionLevels) {
     if (PacketSpace* space = find_space(level))
       space->reliable_frames.process_timeout(now, handshake_ ? rtt_.get_probe_timeout() : get_probe_timeout());

@@ -70,6 +70,7 @@ class QuicConnection {
   QuicError receive_crypto_data(const ReceivedPacket& packet, const CryptoFrame& frame);
   QuicError receive_stream_data(const StreamFrame& frame);
   void change_path(const ReceivedPacket& packet, const Endpoint& source);
+  void send_due_challenge(TimePoint now);
   void answer_challenges(const ReceivedPacket& packet, const Endpoint& source, std::size_t packet_size);
   void finish_handshake(TimePoint now);
 

@@ -190,11 +190,11 @@ void QuicConnection::send_datagrams(TimePoint now, ByteView prefix, std::span<co
 void QuicConnection::request_ack_frequency() {
   const AckFrequencyFormat format = std::exchange(peer_.ack_frequency_format, AckFrequencyFormat::kUnsupported);
   if (format == AckFrequencyFormat::kUnsupported) return;
-  // In both formats, the last field says that a gap elicits no acknowledgement.
-  application_.reliable_frames.add_frame(
-      encode_quic_frame({QuicFrameType::kAckFrequency, 0, kRequestedAckThreshold, kRequestedAckDelay / 1us,
-                         format == AckFrequencyFormat::kIgnoreOrder ? 1U : 0U}));
   peer_.max_ack_delay = std::max(peer_.max_ack_delay, kRequestedAckDelay);
+  // In both formats, the last field says that a gap elicits no acknowledgement.
+  application_.reliable_frames.add_frame(encode_quic_frame({QuicFrameType::kAckFrequency, 0, kRequestedAckThreshold,
+                                                            static_cast<std::uint64_t>(peer_.max_ack_delay / 1us),
+                                                            format == AckFrequencyFormat::kIgnoreOrder ? 1U : 0U}));
   needs_flush_ = true;
 }
 

@@ -1,6 +1,7 @@
 #include "webtransport/webtransport_server.h"
 
 #include "protocol/messages.h"
+#include "protocol/session_rules.h"
 #include "protocol/wire.h"
 #include "webtransport/quic_connection.h"
 
@@ -20,19 +21,6 @@ constexpr DataSize kMaxHandshakeSize{8000};
 constexpr std::size_t kAddressBucketCount = 16'384;
 // Bounds a call to about 1 ms, so that the node's own timeouts are not delayed.
 constexpr int kMaxTimeoutCount = 256;
-
-bool is_allowed_in_session(ByteView message) {
-  if (!has_message_type(message, MessageType::kHello)) return is_viewer_message(message);
-  // Its Welcome authenticates the session, so it must not be one that was recorded from plain UDP.
-  const auto hello = decode_message<Hello>(message);
-  return hello && (hello->claims.is_in_session || hello->version != kProtocolVersion);
-}
-
-// A server sends only these two to a client without a valid credential.
-bool proves_credential(ByteView reply) {
-  const auto type = static_cast<MessageType>(reply[0]);
-  return type != MessageType::kRefusal && type != MessageType::kReset;
-}
 
 DataSize compute_ip_size(const Endpoint& destination, std::size_t size, std::size_t segment_size) {
   const auto packet_count = static_cast<int>((size + segment_size - 1) / segment_size);
@@ -153,8 +141,8 @@ class WebTransportServer::Session : private QuicObserver {
   }
 
   void handle_stream_data(std::int64_t stream_id, ByteView bytes, bool is_last) override {
-    for (StreamData& response : http3_.receive_stream_data(stream_id, bytes, is_last)) {
-      connection_.write_stream(std::move(response));
+    for (const StreamData& response : http3_.receive_stream_data(stream_id, bytes, is_last)) {
+      connection_.write_stream(response);
     }
     if (!http3_.get_session_id() || !datagram_prefix_.empty()) return;
     static_assert(kMaxPeerStreamCount <= 64, "a quarter stream ID is encoded as one byte");

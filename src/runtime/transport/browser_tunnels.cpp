@@ -12,7 +12,7 @@ namespace {
 // A browser keeps up to 24 sessions for a stream of a few Mbit/s.
 constexpr DataRate kCapPerSession = DataRate::from_kbps(200);
 constexpr std::size_t kMinSessionCount = 256;
-// About 2 GB, and more than the sessions of the browsers that one thread can serve.
+// About 250 MB once established, and more than the sessions of the browsers that one thread can serve.
 constexpr std::size_t kMaxSessionCount = 32'768;
 
 bool has_address(const Endpoint& endpoint) {

@@ -75,6 +75,8 @@ int ZeroCopyArena::send_messages(std::span<mmsghdr> messages) {
     if (message.msg_hdr.msg_iov->iov_base == slots_.get_free_slot()) slots_.hold_free_slot(next_message_id_);
     ++next_message_id_;
   }
+  // A refused message may have taken an ID too. Its completion is then already queued, and corrects the count.
+  if (count < std::ssize(messages)) read_completions();
   return count;
 }
 
@@ -102,8 +104,6 @@ void ZeroCopyArena::read_completions() {
     for (int index = 0; index < count; ++index) {
       const std::optional<sock_extended_err> error = find_completion(messages[index].msg_hdr);
       if (!error) continue;
-      // A message that a firewall or the device refuses has also taken an ID, which is not counted here. Until the
-      // queue has drained, a slot may then be reused one message early, and the receiver discards that message.
       const bool is_latest = static_cast<std::int32_t>(error->ee_data + 1 - next_message_id_) >= 0;
       if (is_latest) next_message_id_ = error->ee_data + 1;
       slots_.release_slots(error->ee_info, error->ee_data);

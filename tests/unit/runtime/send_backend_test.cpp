@@ -116,6 +116,15 @@ TEST(SendBackendTest, MessageSlotIsReusedOnlyAfterItsCompletion) {
   UdpSocket sender = open_sender(ZeroCopyMode::kOn);
   const UdpSocket receiver({kLoopback});
   send_zero_copy_bursts(sender);  // Their messages share the socket's IDs.
+  // Without checksums, the kernel refuses a segmented message after it has given it an ID.
+  const auto set_no_check = [&](int value) {
+    setsockopt(sender.get_descriptor(), SOL_SOCKET, SO_NO_CHECK, &value, sizeof value);
+  };
+  set_no_check(1);
+  const ByteView refused_message(sender.get_zero_copy_arena()->find_message_slot(), 54 * 1206);
+  EXPECT_TRUE(send_segmented_message(sender, receiver.get_local_endpoint(), refused_message, 1206));
+  receive_bytes(receiver, 54);
+  set_no_check(0);
   std::set<const std::uint8_t*> slots;
   for (std::size_t round = 0; round < 3 * MessageSlots::kSlotCount; ++round) {
     const Bytes expected = sample::generate_media(54 * 1206, round);
@@ -123,7 +132,6 @@ TEST(SendBackendTest, MessageSlotIsReusedOnlyAfterItsCompletion) {
     ASSERT_NE(slot, nullptr);
     slots.insert(slot);
     std::ranges::copy(expected, slot);
-    EXPECT_FALSE(send_segmented_message(sender, kLoopback, {slot, expected.size()}, 1206));  // Port 0 is invalid.
     EXPECT_TRUE(send_segmented_message(sender, receiver.get_local_endpoint(), {slot, expected.size()}, 1206));
     ASSERT_TRUE(receive_bytes(receiver, 54) == expected);
   }

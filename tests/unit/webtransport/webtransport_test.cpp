@@ -67,7 +67,7 @@ class WebTransportTest : public testing::Test, public TransportBudget {
   struct Client : Host {
     using Host::Host;
     void send_message(ByteView message) { tunnel.send_burst(test.now, {kServerEndpoint, {}, message}); }
-    WebTransportClient tunnel{*this};
+    WebTransportClient tunnel{*this, test.client_profile};
   };
 
   WebTransportTest() { restart_server(); }
@@ -125,6 +125,7 @@ class WebTransportTest : public testing::Test, public TransportBudget {
   TimePoint now{1000s};
   Random random{1};
   double loss = 0;
+  ClientProfile client_profile = ClientProfile::kGeneric;
   bool is_under_cap = true;
   bool has_excess_budget = true;
   DataSize charged_size;
@@ -199,6 +200,7 @@ TEST_F(WebTransportTest, SessionSurvivesAnOutageAndAChangeOfAddress) {
 }
 
 TEST_F(WebTransportTest, HandshakeSurvivesTheLossOrReorderingOfAnyPacket) {
+  client_profile = ClientProfile::kChromium;  // Its ClientHello takes two packets.
   for (const bool is_lost : {false, true}) {
     for (Duration time = 5ms; time < 4 * kOneWayDelay; time += kOneWayDelay) {
       for (std::size_t index = 0, packet_count = 1; index < packet_count; ++index) {
@@ -217,6 +219,20 @@ TEST_F(WebTransportTest, HandshakeSurvivesTheLossOrReorderingOfAnyPacket) {
       }
     }
   }
+}
+
+TEST_F(WebTransportTest, ClientWithAckFrequencySendsFewAcknowledgementsDespiteLoss) {
+  client_profile = ClientProfile::kFirefox;
+  const Client& client = connect_client();
+  loss = 1;
+  send_media(client.endpoint);
+  advance_time(10ms);  // The first ACK_FREQUENCY frame is lost.
+  loss = 0.1;
+  advance_time(5s);
+  const int message_count = client.message_count;
+  for (int index = 0; index < 100; ++index, advance_time(100ms)) send_media(client.endpoint);
+  EXPECT_GT(client.received.size(), 4500U);
+  EXPECT_LT(client.message_count - message_count, 100);  // Without the frame, it sends over 1,000.
 }
 
 TEST_F(WebTransportTest, DiscardsReplayedAndChangedPackets) {
