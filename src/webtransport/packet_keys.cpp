@@ -53,23 +53,11 @@ PayloadKey::~PayloadKey() { sodium_memzero(&secret_, sizeof secret_); }
 
 PayloadKey PayloadKey::derive_next_key() const { return PayloadKey(expand_label<Secret>(secret_, "quic ku")); }
 
-void PayloadKey::encrypt_payload(std::int64_t number, ByteView header, ByteView frames, std::uint8_t* output) const {
-  GcmNonce nonce;
-  write_nonce(number, nonce);
-  cipher_.encrypt_message(nonce, header, frames, output);
-}
-
-bool PayloadKey::decrypt_payload(std::int64_t number, ByteView header, ByteView message, std::uint8_t* output) const {
-  GcmNonce nonce;
-  write_nonce(number, nonce);
-  return cipher_.decrypt_message(nonce, header, message, output);
-}
-
 // A returned array would be loaded across both stores, which defeats store forwarding.
-void PayloadKey::write_nonce(std::int64_t number, GcmNonce& nonce) const {
+void PayloadKey::write_nonce(std::int64_t packet_number, GcmNonce& nonce) const {
   std::uint64_t suffix = 0;
   std::memcpy(&suffix, &initialization_vector_[4], sizeof suffix);
-  suffix ^= htobe64(number);
+  suffix ^= htobe64(packet_number);
   std::memcpy(nonce.data(), initialization_vector_.data(), 4);
   std::memcpy(&nonce[4], &suffix, sizeof suffix);
 }
@@ -77,30 +65,41 @@ void PayloadKey::write_nonce(std::int64_t number, GcmNonce& nonce) const {
 PacketEncryptor::PacketEncryptor(const Secret& secret)
     : header_key_(expand_label<AesBlock>(secret, "quic hp")), key_(secret) {}
 
-std::size_t PacketEncryptor::encrypt_packet(std::uint8_t* packet, std::size_t number_offset, ByteView frames) {
-  if (get_key_use_count() >= kConfidentialityLimit) throw std::logic_error("a key exceeds kConfidentialityLimit");
-  const std::int64_t number = next_number_++;
-  const std::size_t number_size = get_number_size(packet[0]);
-  packet[0] |= update_count_ % 2 * kKeyPhaseBit;
-  const std::uint32_t truncated_number = htobe32(number << (32 - 8 * number_size));
-  std::memcpy(packet + number_offset, &truncated_number, sizeof truncated_number);
-  const ByteView header(packet, number_offset + number_size);
-  key_.encrypt_payload(number, header, frames, packet + header.size());
-  return header.size() + frames.size() + kGcmTagSize;
-}
-
-void PacketEncryptor::protect_headers(MutableByteView packets, std::size_t segment_size,
-                                      std::size_t number_offset) const {
+void PacketEncryptor::encrypt_packets(ByteView header, std::span<const PacketPayload> payloads,
+                                      std::size_t segment_size, std::uint8_t* output) {
+  const std::size_t count = payloads.size();
+  if (count > kMaxBatchPacketCount || get_key_use_count() + std::ssize(payloads) > kConfidentialityLimit)
+    throw std::logic_error("payloads exceed kMaxBatchPacketCount or kConfidentialityLimit");
+  // All nonces and headers are prepared first, and outside `output`. The cipher's masked loads and stores defeat store
+  // forwarding, so each packet would otherwise wait until the previous one has left the store buffer.
+  std::array<GcmNonce, kMaxBatchPacketCount> nonces;
+  alignas(kCacheLineSize) std::array<HeaderBuffer, kMaxBatchPacketCount> headers;
+  HeaderBuffer common_header{};
+  std::memcpy(common_header.data(), header.data(), header.size());
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::int64_t number = next_number_++;
+    const std::size_t number_size = payloads[index].number_size;
+    headers[index] = common_header;
+    headers[index][0] = header[0] | update_count_ % 2 * kKeyPhaseBit | (number_size - 1);
+    const std::uint32_t truncated_number = htobe32(number << (32 - 8 * number_size));
+    std::memcpy(&headers[index][header.size()], &truncated_number, sizeof truncated_number);
+    key_.write_nonce(number, nonces[index]);
+  }
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::size_t header_size = header.size() + payloads[index].number_size;
+    key_.get_cipher().encrypt_message(nonces[index], {headers[index].data(), header_size}, payloads[index].frames,
+                                      output + index * segment_size + header_size);
+  }
   std::array<AesBlock, kMaxBatchPacketCount> masks;
-  std::size_t count = 0;
-  for (std::size_t offset = 0; offset < packets.size(); offset += segment_size)
-    std::memcpy(&masks.at(count++), &packets[offset + number_offset + kSampleOffset], sizeof(AesBlock));
+  for (std::size_t index = 0; index < count; ++index)
+    std::memcpy(&masks[index], output + index * segment_size + header.size() + kSampleOffset, sizeof(AesBlock));
   header_key_.encrypt_blocks(std::span(masks).first(count));
   for (std::size_t index = 0; index < count; ++index) {
-    const MutableByteView packet = packets.subspan(index * segment_size);
-    for (std::size_t offset = 0; offset < 3; ++offset) packet[number_offset + offset] ^= masks[index][1 + offset];
-    if (get_number_size(packet[0]) == 4) packet[number_offset + 3] ^= masks[index][4];
-    packet[0] ^= masks[index][0] & get_protected_bits(packet);
+    std::uint8_t* const packet = output + index * segment_size;
+    if (header.size() > 1) std::memcpy(packet, header.data(), header.size());
+    packet[0] = headers[index][0] ^ (masks[index][0] & get_protected_bits(header));
+    for (std::size_t offset = 0; offset < payloads[index].number_size; ++offset)
+      packet[header.size() + offset] = headers[index][header.size() + offset] ^ masks[index][1 + offset];
   }
 }
 
@@ -132,7 +131,9 @@ std::optional<DecryptedPacket> PacketDecryptor::decrypt_packet(ByteView packet, 
     key = previous_key_ && number < first_key_number_ ? previous_key_.get() : next_key_.get();
   const ByteView header(buffer, number_offset + number_size);
   const ByteView message = packet.subspan(header.size());
-  if (!key->decrypt_payload(number, header, message, buffer + header.size())) {
+  GcmNonce nonce;
+  key->write_nonce(number, nonce);
+  if (!key->get_cipher().decrypt_message(nonce, header, message, buffer + header.size())) {
     ++failure_count_;
     return std::nullopt;
   }

@@ -12,6 +12,8 @@ namespace braidcast {
 inline constexpr std::size_t kSampleOffset = 4;
 inline constexpr std::uint8_t kKeyPhaseBit = 0x04;
 inline constexpr std::size_t kMaxBatchPacketCount = 64;
+// Fits a long header without a token, and its packet number.
+using HeaderBuffer = ByteArray<64>;
 
 struct InitialSecrets {
   Secret client;
@@ -28,17 +30,18 @@ class PayloadKey {
   ~PayloadKey();
 
   [[nodiscard]] PayloadKey derive_next_key() const;
-  // As in AesGcm, with the nonce of packet `number`.
-  void encrypt_payload(std::int64_t number, ByteView header, ByteView frames, std::uint8_t* output) const;
-  [[nodiscard]] bool decrypt_payload(std::int64_t number, ByteView header, ByteView message,
-                                     std::uint8_t* output) const;
+  void write_nonce(std::int64_t packet_number, GcmNonce& nonce) const;
+  [[nodiscard]] const AesGcm& get_cipher() const { return cipher_; }
 
  private:
-  void write_nonce(std::int64_t number, GcmNonce& nonce) const;
-
   GcmNonce initialization_vector_;
   Secret secret_;
   AesGcm cipher_;
+};
+
+struct PacketPayload {
+  ByteView frames;
+  std::size_t number_size = 0;  // 3 or 4, so that any frame suffices for the header protection's sample.
 };
 
 // Numbers and protects the packets of one space. Nothing else has the counter, so no nonce can repeat.
@@ -49,12 +52,10 @@ class PacketEncryptor {
 
   explicit PacketEncryptor(const Secret& secret);
 
-  // `packet` holds a header up to `number_offset`, whose first byte gives the size of the packet number: 3 or 4, so
-  // that any frame suffices for a sample. Adds the key phase, the next number and the encrypted `frames`, and returns
-  // the packet's size. protect_headers must follow. Requires get_key_use_count() < kConfidentialityLimit.
-  std::size_t encrypt_packet(std::uint8_t* packet, std::size_t number_offset, ByteView frames);
-  // `packets` are at most kMaxBatchPacketCount of `segment_size` bytes each, of which the last may be shorter.
-  void protect_headers(MutableByteView packets, std::size_t segment_size, std::size_t number_offset) const;
+  // Writes a packet for each of at most kMaxBatchPacketCount `payloads`, `segment_size` bytes apart. `header` ends
+  // before the packet number, and lacks its size and the key phase. Throws rather than exceed kConfidentialityLimit.
+  void encrypt_packets(ByteView header, std::span<const PacketPayload> payloads, std::size_t segment_size,
+                       std::uint8_t* output);
   void update_key();
 
   [[nodiscard]] std::int64_t get_next_number() const { return next_number_; }

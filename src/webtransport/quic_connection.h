@@ -29,8 +29,8 @@ class QuicConnection {
   std::optional<std::int64_t> open_unidirectional_stream() { return streams_.open_unidirectional_stream(); }
   // Only the observer may call it, while a packet is being received.
   void write_stream(const StreamData& data);
-  // Sends `prefix` and one of `payloads` in each packet, at once. What cannot be sent is lost, as on a network.
-  void send_datagrams(TimePoint now, ByteView prefix, std::span<const ByteView> payloads);
+  // Sends each of the DATAGRAM `frames` in its own packet, at once. What cannot be sent is lost, as on a network.
+  void send_datagrams(TimePoint now, std::span<const ByteView> frames);
   // Firefox keeps only 10 datagrams of one read, and UDP_GRO makes a whole burst one read on a fast link. From now on
   // every tenth packet is a byte shorter, which ends the coalescing, at the price of a message per ten packets.
   void limit_coalescing() { limits_coalescing_ = true; }

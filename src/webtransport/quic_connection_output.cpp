@@ -1,9 +1,7 @@
 // The output of QuicConnection.
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
-#include "common/prefetch.h"
 #include "webtransport/quic_connection.h"
 #include "webtransport/tunnel.h"
 
@@ -26,17 +24,17 @@ std::uint8_t* write_bytes(std::uint8_t* output, ByteView bytes) {
   return std::copy_n(bytes.data(), bytes.size(), output);  // With GCC 12, std::ranges::copy moves single bytes.
 }
 
-// Both return the offset of the packet number.
-std::size_t write_short_header(std::uint8_t* output, ByteView peer_id, std::size_t number_size) {
-  output[0] = kMinQuicShortHeaderByte | (number_size - 1);
-  return write_bytes(output + 1, peer_id) - output;
+// Both are as PacketEncryptor::encrypt_packets takes them.
+ByteView write_short_header(HeaderBuffer& output, ByteView peer_id) {
+  output[0] = kMinQuicShortHeaderByte;
+  return {output.data(), write_bytes(&output[1], peer_id)};
 }
 
-std::size_t write_long_header(std::uint8_t* output, EncryptionLevel level, ByteView peer_id, ByteView local_id,
-                              std::size_t frames_size) {
+ByteView write_long_header(HeaderBuffer& output, EncryptionLevel level, ByteView peer_id, ByteView local_id,
+                           std::size_t frames_size) {
   const bool is_initial = level == EncryptionLevel::kInitial;
-  output[0] = (is_initial ? kInitialPacketType : kHandshakePacketType) | (kPacketNumberSize - 1);
-  std::uint8_t* end = write_bytes(output + 1, ByteArray<4>{0, 0, 0, kQuicVersion});
+  output[0] = is_initial ? kInitialPacketType : kHandshakePacketType;
+  std::uint8_t* end = write_bytes(&output[1], ByteArray<4>{0, 0, 0, kQuicVersion});
   for (const ByteView id : {peer_id, local_id}) {
     *end = id.size();
     end = write_bytes(end + 1, id);
@@ -45,7 +43,7 @@ std::size_t write_long_header(std::uint8_t* output, EncryptionLevel level, ByteV
   const std::size_t length = kPacketNumberSize + frames_size + kGcmTagSize;
   *end++ = 0x40 | length >> 8;
   *end++ = length;
-  return end - output;
+  return {output.data(), end};
 }
 
 }  // namespace
@@ -59,14 +57,13 @@ std::size_t QuicConnection::get_packet_overhead(EncryptionLevel level, ByteView 
 
 std::size_t QuicConnection::write_packet(EncryptionLevel level, ByteView peer_id, ByteView frames,
                                          std::uint8_t* output) {
-  const std::size_t number_offset =
-      level == EncryptionLevel::kApplication
-          ? write_short_header(output, peer_id, kPacketNumberSize)
-          : write_long_header(output, level, peer_id, local_ids_.get_oldest_id(), frames.size());
-  PacketEncryptor& encryptor = *find_space(level)->encryptor;
-  const std::size_t size = encryptor.encrypt_packet(output, number_offset, frames);
-  encryptor.protect_headers({output, size}, size, number_offset);
-  return size;
+  HeaderBuffer buffer;
+  const ByteView header = level == EncryptionLevel::kApplication
+                              ? write_short_header(buffer, peer_id)
+                              : write_long_header(buffer, level, peer_id, local_ids_.get_oldest_id(), frames.size());
+  find_space(level)->encryptor->encrypt_packets(header, std::array{PacketPayload{frames, kPacketNumberSize}}, 0,
+                                                output);
+  return header.size() + kPacketNumberSize + frames.size() + kGcmTagSize;
 }
 
 void QuicConnection::send_packets(TimePoint now, const Endpoint& destination, ByteView packets,
@@ -124,64 +121,51 @@ void QuicConnection::send_path_frames(TimePoint now, const Endpoint& destination
   send_packets(now, destination, {buffer, size}, size, false);
 }
 
-void QuicConnection::send_datagrams(TimePoint now, ByteView prefix, std::span<const ByteView> payloads) {
-  if (handshake_ || payloads.empty()) return;
-  prefetch_memory(payloads[0].data(), payloads[0].size());
-  if (!reserve_key_uses(now, payloads.size())) return;
-  if (payloads.size() > 1) request_ack_frequency();
+void QuicConnection::send_datagrams(TimePoint now, std::span<const ByteView> frames) {
+  if (handshake_ || frames.empty() || !reserve_key_uses(now, frames.size())) return;
+  if (frames.size() > 1) request_ack_frequency();
   if (!std::exchange(has_sent_since_receipt_, true)) idle_start_time_ = now;  // RFC 9000, Section 10.1.
 
-  PacketEncryptor& encryptor = *application_.encryptor;
-  const ByteView peer_id = peer_ids_.get_current_id();
+  HeaderBuffer header_buffer;
+  const ByteView header = write_short_header(header_buffer, peer_ids_.get_current_id());
   const std::size_t max_packet_size = std::min<std::uint64_t>(peer_.max_udp_payload_size, kMaxMessageSize);
-  std::uint8_t* buffer = nullptr;
+  // A batch is one UDP_SEGMENT message.
+  std::array<PacketPayload, kMaxBatchPacketCount> payloads;
+  std::size_t payload_count = 0;
   std::size_t batch_size = 0;
   std::size_t segment_size = 0;
   const auto flush_batch = [&] {
     if (batch_size == 0) return;
-    encryptor.protect_headers({buffer, batch_size}, segment_size, 1 + peer_id.size());
+    std::uint8_t* const buffer = observer_.get_send_buffer();
+    application_.encryptor->encrypt_packets(header, {payloads.data(), std::exchange(payload_count, 0)}, segment_size,
+                                            buffer);
     send_packets(now, path_.get_address(), {buffer, std::exchange(batch_size, 0)}, segment_size, true);
   };
 
-  // The cipher needs a contiguous plaintext. Each payload is copied to the same aligned address, which stays in the L1
-  // cache, and the frame's type, `prefix` and any ACK frame precede it.
-  constexpr std::size_t kPayloadOffset = 20 * kCacheLineSize;
-  static_assert(kPayloadOffset >= kMaxMessageSize);
-  alignas(kCacheLineSize) ByteArray<kPayloadOffset + kMaxMessageSize> plaintext;
-  std::uint8_t* const datagram_frame = &plaintext[kPayloadOffset - prefix.size() - 1];
-  datagram_frame[0] = QuicFrameType::kDatagram;
-  write_bytes(datagram_frame + 1, prefix);
-
-  for (std::size_t index = 0; index < payloads.size(); ++index) {
-    if (index + 1 < payloads.size()) prefetch_memory(payloads[index + 1].data(), payloads[index + 1].size());
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    ByteView payload = frames[index];
     const std::size_t number_size =
         kPacketNumberSize + (limits_coalescing_ && (index + 1) % kMaxCoalescedCount != 0 ? 1 : 0);
-    ByteView frames(datagram_frame, 1 + prefix.size() + payloads[index].size());
-    const std::size_t overhead = 1 + peer_id.size() + number_size + kGcmTagSize;
+    const std::size_t overhead = header.size() + number_size + kGcmTagSize;
     const std::size_t max_size = std::min(max_packet_size, path_.get_send_budget() - batch_size);
-    if (frames.size() > peer_.max_datagram_frame_size || overhead + frames.size() > max_size) continue;
-    write_bytes(&plaintext[kPayloadOffset], payloads[index]);
-    if (index + 1 == payloads.size()) {
-      thread_local Bytes ack;
-      ack.clear();
-      application_.received_packets.append_ack_frame(now, ack);
+    if (payload.size() > peer_.max_datagram_frame_size || overhead + payload.size() > max_size) continue;
+    if (index + 1 == frames.size()) {
+      thread_local Bytes last_payload;
+      last_payload.clear();
+      application_.received_packets.append_ack_frame(now, last_payload);
       const std::size_t free_size = batch_size > 0 ? std::min(segment_size, kMaxSegmentedSize - batch_size) : max_size;
-      if (overhead + frames.size() + ack.size() <= std::min(max_size, free_size)) {
-        write_bytes(datagram_frame - ack.size(), ack);
-        frames = {datagram_frame - ack.size(), ack.size() + frames.size()};
+      if (overhead + last_payload.size() + payload.size() <= std::min(max_size, free_size)) {
         application_.received_packets.record_sent_ack();
+        last_payload.insert(last_payload.end(), payload.begin(), payload.end());
+        payload = last_payload;
       }
     }
-    const std::size_t size = overhead + frames.size();
-    if (size > segment_size || batch_size + size > std::min(kMaxSegmentedSize, segment_size * kMaxBatchPacketCount))
-      flush_batch();
-    if (batch_size == 0) {
-      buffer = observer_.get_send_buffer();
-      segment_size = size;
-    }
-    std::uint8_t* const packet = buffer + batch_size;
-    batch_size += encryptor.encrypt_packet(packet, write_short_header(packet, peer_id, number_size), frames);
-    if (size < segment_size) flush_batch();
+    const std::size_t size = overhead + payload.size();
+    if (size > segment_size || batch_size + size > kMaxSegmentedSize) flush_batch();
+    if (batch_size == 0) segment_size = size;
+    payloads[payload_count++] = {payload, number_size};
+    batch_size += size;
+    if (size < segment_size || payload_count == payloads.size()) flush_batch();
   }
   flush_batch();
 }

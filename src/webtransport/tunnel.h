@@ -47,15 +47,13 @@ class Tunnel {
 };
 
 inline absl::InlinedVector<ByteView, kMaxBurstPacketCount + 1> list_datagrams(const Burst& burst) {
-  std::size_t count = burst.message.empty() ? 0 : 1;
-  for (const PacketSelection& selection : burst.selections) count += std::popcount(selection.packets);
-  absl::InlinedVector<ByteView, kMaxBurstPacketCount + 1> datagrams(count, burst.message);
-  ByteView* datagram = datagrams.data();
+  absl::InlinedVector<ByteView, kMaxBurstPacketCount + 1> datagrams;
   for (const PacketSelection& selection : burst.selections) {
     for (PacketMask packets = selection.packets; packets != 0; packets &= packets - 1) {
-      *datagram++ = selection.part->get_packets(std::countr_zero(packets), 1);
+      datagrams.push_back(selection.part->get_packets(std::countr_zero(packets), 1));
     }
   }
+  if (!burst.message.empty()) datagrams.push_back(burst.message);
   return datagrams;
 }
 

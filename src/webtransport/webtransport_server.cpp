@@ -71,20 +71,22 @@ class WebTransportServer::Session : private QuicObserver {
   void send_burst(TimePoint now, const Burst& burst) {
     prefetch_own_state();
     connection_.prefetch_send_state();
-    const auto datagrams = list_datagrams(burst);
-    if (datagrams.empty()) return;
-    if (proves_credential(datagrams[0])) {
+    const std::span<const ByteView> frames = server_.framer_.list_frames(now, burst, get_quarter_stream_id());
+    if (frames.empty()) return;
+    const ByteView first_datagram = frames[0].subspan(DatagramFramer::kPrefixSize);
+    if (proves_credential(first_datagram)) {
       server_.unauthenticated_count_ -= is_authenticated() ? 0 : 1;
       traffic_class_ = TrafficClass::kAuthenticated;
       expiry_time_ = now + kIdleTimeout;
-      if (static_cast<MessageType>(datagrams[0][0]) != MessageType::kWelcome) connection_time_ = now;
+      if (!has_message_type(first_datagram, MessageType::kWelcome)) connection_time_ = now;
       now - connection_time_ < kConnectionIdleTimeout ? forbid_eviction() : permit_eviction(now);
     }
     burst_size_ = {};
-    connection_.send_datagrams(now, datagram_prefix_, datagrams);
+    connection_.send_datagrams(now, frames);
     // The server has charged the size of the same datagrams over UDP.
-    DataSize udp_size = peer_.get_header_size() * static_cast<int>(datagrams.size());
-    for (const ByteView datagram : datagrams) udp_size += DataSize{std::ssize(datagram)};
+    DataSize udp_size =
+        (peer_.get_header_size() - DataSize{DatagramFramer::kPrefixSize}) * static_cast<int>(frames.size());
+    for (const ByteView frame : frames) udp_size += DataSize{std::ssize(frame)};
     server_.budget_.add_burst_overhead(std::max(burst_size_ - udp_size, DataSize{}));
     update_timeout(now);
   }
@@ -144,9 +146,7 @@ class WebTransportServer::Session : private QuicObserver {
     for (const StreamData& response : http3_.receive_stream_data(stream_id, bytes, is_last)) {
       connection_.write_stream(response);
     }
-    if (!http3_.get_session_id() || !datagram_prefix_.empty()) return;
-    static_assert(kMaxPeerStreamCount <= 64, "a quarter stream ID is encoded as one byte");
-    datagram_prefix_.push_back(get_quarter_stream_id());
+    if (!http3_.get_session_id() || std::exchange(is_accepted_, true)) return;
     if (http3_.limits_coalescing()) connection_.limit_coalescing();
     server_.release_peer(receive_time_, peer_);
     // A session that has lost its address would get no reply, so its browser must reconnect.
@@ -185,7 +185,10 @@ class WebTransportServer::Session : private QuicObserver {
   }
 
   // RFC 9297, Section 2.1.
-  [[nodiscard]] std::uint64_t get_quarter_stream_id() const { return *http3_.get_session_id() / 4; }
+  [[nodiscard]] std::uint8_t get_quarter_stream_id() const {
+    static_assert(kMaxPeerStreamCount <= 64, "it is encoded as one byte");
+    return *http3_.get_session_id() / 4;
+  }
 
   WebTransportServer& server_;
   std::uint32_t index_;
@@ -202,7 +205,7 @@ class WebTransportServer::Session : private QuicObserver {
   std::optional<EvictionOrder::Entry> eviction_entry_;
   std::vector<QuicConnectionId> ids_;
   Http3Acceptor http3_;
-  absl::InlinedVector<std::uint8_t, 1> datagram_prefix_;  // Empty until the session is accepted.
+  bool is_accepted_ = false;
   QuicConnection connection_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "common/indexed_heap.h"
 #include "protocol/transport_budget.h"
+#include "webtransport/datagram_framer.h"
 #include "webtransport/eviction_order.h"
 #include "webtransport/quic_packets.h"
 #include "webtransport/tls_context.h"
@@ -63,6 +64,7 @@ class WebTransportServer : public Tunnel {
   std::size_t unauthenticated_count_ = 0;
   absl::flat_hash_map<QuicConnectionId, Session*> sessions_by_id_;
   absl::flat_hash_map<Endpoint, Session*> sessions_by_peer_;
+  DatagramFramer framer_;
   IndexedHeap timeouts_;
   EvictionOrder eviction_order_;
   std::vector<TimePoint> handshake_times_;  // By hash of the address: when its handshakes so far stop counting.

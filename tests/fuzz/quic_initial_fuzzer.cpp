@@ -36,9 +36,9 @@ Bytes encode_initial_packet(PacketEncryptor& encryptor, ByteView destination_id,
   Bytes packet{0xC3, 0, 0, 0, kQuicVersion, static_cast<std::uint8_t>(destination_id.size())};
   packet.insert(packet.end(), destination_id.begin(), destination_id.end());
   packet.insert(packet.end(), {0, 0, static_cast<std::uint8_t>(0x40 | length >> 8), static_cast<std::uint8_t>(length)});
-  const std::size_t number_offset = packet.size();
-  packet.resize(number_offset + length);
-  encryptor.protect_headers(packet, encryptor.encrypt_packet(packet.data(), number_offset, frames), number_offset);
+  const Bytes header = packet;
+  packet.resize(header.size() + length);
+  encryptor.encrypt_packets(header, std::array{PacketPayload{frames, 4}}, 0, packet.data());
   return packet;
 }
 

@@ -56,9 +56,8 @@ TEST(PacketKeysTest, PreviousKeyServesReorderedPacketsUntilItIsDiscarded) {
   PacketDecryptor decryptor(Secret{1});
   decryptor.enable_key_updates();
   const auto make_packet = [&] {
-    Bytes packet(64, 0x42);
-    packet.resize(encryptor.encrypt_packet(packet.data(), 1, ByteArray<1>{1}));
-    encryptor.protect_headers(packet, packet.size(), 1);
+    Bytes packet(1 + 3 + 1 + kGcmTagSize);
+    encryptor.encrypt_packets(ByteArray<1>{0x40}, std::array{PacketPayload{ByteArray<1>{1}, 3}}, 0, packet.data());
     return packet;
   };
   std::int64_t largest_number = -1;
