@@ -16,8 +16,9 @@ from harness.pool import STARTUP_TIME_S, Pool
 from harness.sandbox import BenchmarkError, format_options, sleep_for
 from harness.usage import get_memory_size, get_run_time_s
 
-LOAD_ARGUMENTS = {"native": [], "webtransport": ["--webtransport"], "chromium": ["--browser", "chromium"],
-                  "firefox": ["--browser", "firefox"], "websocket": []}
+LOAD_ARGUMENTS: dict[str, list[str]] = {
+    "native": [], "webtransport": ["--webtransport"], "chromium": ["--browser", "chromium"],
+    "firefox": ["--browser", "firefox"], "websocket": []}
 COMPLETION_TIME_S = 0.3  # For the last viewer's join.
 STREAM_DELAY_S = 3600  # No media is sent during the run.
 
