@@ -20,7 +20,7 @@ target_compile_options(viewer_core PUBLIC -Wno-defaulted-function-deleted)  # li
 set(feed_sources outputs/audio_format_filter outputs/browser_feed outputs/entry_segment outputs/h264_marking_filter
     outputs/picture_format outputs/track_selector ts/h264_sequence ts/program_tracker)
 list(TRANSFORM feed_sources REPLACE .+ ${root}/src/media/\\0.cpp)
-add_executable(viewer.wasm runtime_support.cpp viewer_module.cpp ${feed_sources})
+add_executable(viewer.wasm browser_viewer.cpp runtime_support.cpp stream_output.cpp viewer_module.cpp ${feed_sources})
 target_link_libraries(viewer.wasm PRIVATE viewer_core)
 target_link_options(viewer.wasm PRIVATE -mexec-model=reactor -Qunused-arguments
                     LINKER:--strip-all,--stack-first,-z,stack-size=1048576)

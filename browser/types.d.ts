@@ -4,6 +4,7 @@
 interface PageConfig {
   version: number;
   seeders: string[];
+  websocket_urls?: string[];
   live_delay_ms: number;
   hls_url?: string;
   certificates: { first_period_index: number; period_s: number; sha256: string[] };
@@ -11,6 +12,9 @@ interface PageConfig {
 
 interface ViewerOptions extends PageConfig {
   token: string;
+  stream?: string;
+  transport?: string;
+  hasWebTransport: boolean;
   codecs: string[];
   module?: WebAssembly.Module;
 }
@@ -27,6 +31,22 @@ interface ViewerEvent extends Partial<Statistics> {
   min_duration_ms?: number;
   max_duration_ms?: number | null;
   requiredSegmentCount?: number;
+  isIsolated?: boolean;
+  transport?: string;
+  switchCount?: number;
+  token?: string;
+  streams?: StreamEntry[];
+}
+
+interface StreamEntry {
+  name: string;
+  is_live: boolean;
+}
+
+interface SessionHandlers {
+  handleMessage(address: string, message: Uint8Array): void;
+  // Returns whether the viewer uses the session.
+  handleSessionStart(address: string): boolean;
 }
 
 type ViewerExports = { memory: WebAssembly.Memory } & Record<string, (...values: (number | boolean)[]) => number>;
@@ -36,6 +56,9 @@ interface WebTransportDatagramDuplexStream {
   incomingMaxBufferedDatagrams?: number;
   createWritable?(): WritableStream;
 }
+
+// A worker's.
+declare function postMessage(message: unknown, transfer: Transferable[]): void;
 
 type Hls = import('hls.js').default;
 declare var Hls: typeof import('hls.js').default;

@@ -2,6 +2,7 @@
 // break starts a new Transmuxer at the keyframe that follows it.
 
 import { LatencyController, SEEK_MARGIN_S } from './latency_controller.js';
+import { ListenerSet } from './listener_set.js';
 import { removeTrack } from './segment_record.js';
 import { Transmuxer } from './transmuxer.js';
 
@@ -18,7 +19,7 @@ const MAX_RECENT_SEGMENT_COUNT = 16;
 export class LivePlayer {
   #video;
   #lastFrame;
-  #listeners = new AbortController();
+  #listeners = new ListenerSet();
   #intervalId;
   /** @type {Transmuxer | null} */
   #transmuxer = null;
@@ -45,15 +46,14 @@ export class LivePlayer {
   constructor(video, lastFrame) {
     this.#video = video;
     this.#lastFrame = lastFrame;
-    const { signal } = this.#listeners;
-    video.addEventListener('loadeddata', () => (lastFrame.hidden = true), { signal });
-    video.addEventListener('error', () => this.#handleError(video.error?.message), { signal });
+    this.#listeners.addListener(video, 'loadeddata', () => (lastFrame.hidden = true));
+    this.#listeners.addListener(video, 'error', () => this.#handleError(video.error?.message));
     this.#intervalId = setInterval(() => this.#controlPlayback(), CONTROL_INTERVAL_MS);
   }
 
   destroy() {
     clearInterval(this.#intervalId);
-    this.#listeners.abort();
+    this.#listeners.removeListeners();
     this.#destroyTransmuxer();
     this.#lastFrame.hidden = true; // Another player may use the element.
   }

@@ -1,21 +1,21 @@
 // The embedding API. docs/browser.md describes it.
 
 import { listSupportedCodecs } from './codecs.js';
+import { GapAccumulator } from './gap_accumulator.js';
 import { HlsFallback } from './hls_fallback.js';
+import { ListenerSet } from './listener_set.js';
 import { LivePlayer } from './live_player.js';
 import './mpegts.js';
 import { OutageMonitor } from './outage_monitor.js';
 import { describePlayback, describeStreamState, findAccessDenial } from './playback_state.js';
 import { describePolicyViolation } from './policy_violation.js';
 import { parseRecord } from './segment_record.js';
+import { SourceSelector } from './source_selector.js';
 
 const STATUS_INTERVAL_MS = 200;
-// A network that blocks UDP, or whose MTU is too small for media packets, gives no error. A lossy one starts sooner.
-const FALLBACK_TIMEOUT_MS = 8000;
-// 'starting' counts only until media arrives, since it then lasts until a keyframe.
-const FALLBACK_STATES = ['connecting', 'no_seeder', 'skipping', 'delay_too_short'];
 // What a request that the page's policy has blocked looks like.
 const BLOCKED_LABELS = ['No connection', 'Disconnected', 'Buffering', 'Cannot decode'];
+const STREAM_EVENT_TYPES = ['status', 'preview', 'played', 'skipped', 'gap', 'ended'];
 const MODULE_RETRY_DELAY_MS = 2000;
 // The worker releases a segment 200 ms before its deadline, and the element's buffer lasts 300 ms beyond that.
 const MAX_EVENT_DELAY_MS = 500;
@@ -27,6 +27,17 @@ async function compileModule() {
   return WebAssembly.compile(await response.arrayBuffer());
 }
 
+/**
+ * A CDN origin serves a named stream in a directory of that name.
+ * @param {string} defaultUrl
+ * @param {string | undefined} stream
+ */
+function getPlaylistUrl(defaultUrl, stream) {
+  const url = new URL(defaultUrl, location.href);
+  if (stream) url.pathname = url.pathname.replace(/[^/]*$/, (fileName) => `${stream}/${fileName}`);
+  return url.href;
+}
+
 /** @param {string} message */
 function describeError(message) {
   const denial = findAccessDenial(message);
@@ -35,162 +46,247 @@ function describeError(message) {
 
 export class BraidcastPlayer extends EventTarget {
   #video;
+  #lastFrame;
   /** @type {ViewerOptions} */
   #options;
   /** @type {Worker | null} */
   #worker = null;
+  #switchCount = 0; // Of those that the worker was told of.
+  #sourceSelector = new SourceSelector(performance.now());
   /** @type {LivePlayer | null} */
-  #livePlayer = null;
+  #livePlayer = null; // At most one of this and the next has the element.
   /** @type {HlsFallback | null} */
   #fallback = null;
   /** @type {Statistics} */
   #status = { state: 'connecting', senders: [] };
   /** @type {PlaybackDescription | null} */
   #finalDescription = null; // Replaces that of the viewer, which is not running.
-  #lastSegment = 0;
-  #hasReceivedMedia = false;
+  #hasPlayed = false; // A segment of the present stream.
   #playedCountSinceDrop = Infinity; // A segment is dropped if it has waited too long for this thread.
-  /** @type {{ minDurationMs: number, maxDurationMs: number } | null} */
-  #gap = null; // The bounds of the media that is missing since the last played segment.
-  #fallbackTime = performance.now() + FALLBACK_TIMEOUT_MS;
+  #gaps = new GapAccumulator();
   #statusTimer;
   #outageMonitor;
-  #listeners = new AbortController();
+  #listeners = new ListenerSet();
   /** @type {string | undefined} */
   #policyViolation; // The first since the picture last moved.
 
   /**
    * `config` is the output of `braidcast page-config`, and `configUrl` where to read it again during an outage.
-   * `lastFrame` is an optional canvas that covers `video`.
+   * Without a `stream`, it plays the default stream, or else the token's first live one. `lastFrame` is an optional
+   * canvas that covers `video`. The `transport` 'websocket' turns WebTransport off.
    * @param {HTMLVideoElement} video
-   * @param {{token: string, config: PageConfig, configUrl?: string, lastFrame?: HTMLCanvasElement}} options
+   * @param {{token: string, config: PageConfig, stream?: string, transport?: string, configUrl?: string, lastFrame?: HTMLCanvasElement}} options
    */
-  constructor(video, { token, config, configUrl, lastFrame = document.createElement('canvas') }) {
+  constructor(video, { token, config, stream, transport, configUrl, lastFrame = document.createElement('canvas') }) {
     super();
     if (config?.version !== 1) throw new Error(`config.version is ${config?.version}; expected 1, from "braidcast page-config"`);
     this.#statusTimer = setInterval(() => this.#reportStatus(), STATUS_INTERVAL_MS);
     this.#video = video;
-    this.#options = { ...config, token, codecs: listSupportedCodecs() };
+    this.#lastFrame = lastFrame;
+    const hasWebTransport = 'WebTransport' in window && transport !== 'websocket';
+    this.#options = { ...config, token, stream, codecs: listSupportedCodecs(), hasWebTransport };
     this.#outageMonitor = new OutageMonitor(config, configUrl, (changedConfig) => this.#applyConfig(changedConfig));
-    document.addEventListener('securitypolicyviolation', (event) => {
+    this.#listeners.addListener(document, 'securitypolicyviolation', (event) => {
       this.#policyViolation ??= describePolicyViolation(event, this.#options);
-    }, { signal: this.#listeners.signal });
-    if (window.WebTransport && this.#options.codecs.length > 0) {
-      this.#livePlayer = new LivePlayer(video, lastFrame);
-      this.#worker = new Worker(new URL('worker.js', import.meta.url));
-      this.#worker.onmessage = ({ data }) => this.#handleEvent(data);
-      this.#worker.onerror = ({ message }) => this.#handleEvent({ type: 'error', message: message ?? 'worker.js did not load' });
+    });
+    if ((this.#options.hasWebTransport || config.websocket_urls?.length) && this.#options.codecs.length > 0) {
       this.#startViewer();
     } else if (config.hls_url) {
-      this.#startFallback();
+      this.#sourceSelector.selectHls();
     } else {
-      const message = isSecureContext ? 'This browser cannot play the stream. Use a current Chrome, Edge or Firefox.'
+      const message = isSecureContext ? 'This browser cannot play the stream. Update it, or use another device.'
         : 'This page must be opened with https://.';
       this.#status.state = 'unsupported';
       this.#finalDescription = { label: 'Unsupported', message };
     }
+    this.#attachSource();
   }
 
   destroy() {
     clearInterval(this.#statusTimer);
-    this.#listeners.abort();
-    this.#stopWorker();
-    this.#fallback?.destroy();
+    this.#listeners.removeListeners();
+    this.#stopViewer();
+    this.#detachSource();
+  }
+
+  /**
+   * Plays another stream of the token, on the present sessions and in the same element.
+   * @param {string} name Empty for the default stream.
+   */
+  switchStream(name) {
+    if (name === this.#options.stream) return;
+    this.#options.stream = name;
+    this.#detachSource();
+    this.#hasPlayed = false;
+    this.#playedCountSinceDrop = Infinity;
+    this.#gaps = new GapAccumulator();
+    if (this.#status.state === 'failed') this.#startViewer();
+    else if (this.#postCommand('switchStream', name)) ++this.#switchCount;
+    if (this.#worker) this.#status.state = 'connecting';
+    this.#attachSource();
+  }
+
+  /**
+   * Continues with another token of the same keys. A `renewal` event gives the result.
+   * @param {string} token
+   */
+  renewToken(token) {
+    if (this.#postCommand('renewToken', token)) return;
+    this.#applyToken(token);
+    if (this.#status.state === 'failed') this.#startViewer();
+    this.#attachSource();
+  }
+
+  /** @param {string} token */
+  #applyToken(token) {
+    this.#options.token = token;
+    this.#fallback?.setToken(token);
   }
 
   /** @param {PageConfig} config */
-  #applyConfig({ seeders, certificates, hls_url: hlsUrl }) {
-    Object.assign(this.#options, { seeders, certificates, hls_url: hlsUrl });
-    if (this.#options.module) this.#worker?.postMessage(this.#options);
+  #applyConfig(config) {
+    const { seeders, websocket_urls, certificates, hls_url } = config;
+    Object.assign(this.#options, { seeders, websocket_urls, certificates, hls_url });
+    this.#postCommand('applyConfig', config);
+  }
+
+  /**
+   * Returns false if no viewer runs. One that starts later gets the latest options.
+   * @param {string} name See worker.js.
+   * @param {unknown} [argument]
+   */
+  #postCommand(name, argument) {
+    if (!this.#options.module) return false;
+    this.#worker.postMessage([name, argument]);
+    return true;
   }
 
   async #startViewer() {
-    while (this.#worker) {
-      try {
-        this.#options.module = await compileModule();
-        if (this.#worker) this.#finalDescription = null;
-        return this.#worker?.postMessage(this.#options);
-      } catch (error) {
-        if (error instanceof WebAssembly.CompileError) return this.#worker?.onerror(new ErrorEvent('error', error));
-        this.#finalDescription = { label: 'Disconnected', message: `The player did not load: ${error.message}. Retrying.` };
-        await new Promise((resolve) => setTimeout(resolve, MODULE_RETRY_DELAY_MS * (1 + Math.random())));
+    const worker = this.#worker = new Worker(new URL('worker.js', import.meta.url));
+    worker.onmessage = ({ data }) => this.#handleEvent(data);
+    worker.onerror = ({ message }) => this.#handleError(message ?? 'worker.js did not load');
+    this.#status = { state: 'connecting', senders: [] };
+    this.#finalDescription = null;
+    this.#switchCount = 0;
+    while (worker === this.#worker) {
+      const result = await compileModule().catch((/** @type {Error} */ error) => error);
+      if (worker !== this.#worker) return;
+      if (result instanceof WebAssembly.CompileError) return this.#handleError(result.message);
+      if (!(result instanceof Error)) {
+        this.#finalDescription = null;
+        this.#options.module = result;
+        this.#postCommand('startViewer', this.#options);
+        return;
       }
+      this.#finalDescription = { label: 'Disconnected', message: `The player did not load: ${result.message}. Retrying.` };
+      await new Promise((resolve) => setTimeout(resolve, MODULE_RETRY_DELAY_MS * (1 + Math.random())));
     }
   }
 
+  #stopViewer() {
+    if (!this.#worker) return;
+    this.#worker.onmessage = this.#worker.onerror = null;
+    this.#worker.postMessage(['stopViewer']);
+    this.#worker = this.#options.module = null;
+  }
+
+  /** @param {ViewerEvent} event */
+  #handleEvent({ type, record, postTime, token, requiredSegmentCount = 0, switchCount = this.#switchCount, ...detail }) {
+    if (switchCount !== this.#switchCount && STREAM_EVENT_TYPES.includes(type)) return;
+    switch (type) {
+      case 'status':
+        this.#status = /** @type {Statistics} */ (detail);
+        return;
+      case 'violation':
+        this.#policyViolation ??= detail.message;
+        return;
+      case 'preview':
+        if (!this.#hasPlayed) this.#livePlayer?.showPreview(parseRecord(record));
+        return;
+      case 'gap':
+        if (this.#hasPlayed || !this.#fallback) this.#gaps.addGap(detail.min_duration_ms, detail.max_duration_ms ?? Infinity);
+        return;
+      case 'played':
+        return this.#playSegment(parseRecord(record), Date.now() - postTime > MAX_EVENT_DELAY_MS, requiredSegmentCount, detail);
+      case 'error':
+        return this.#handleError(detail.message);
+      case 'renewal':
+        if (token) this.#applyToken(token);
+        break;
+      case 'skipped':
+        this.#sourceSelector.recordSkip();
+        break;
+      case 'streams':
+        this.#selectFirstStream(detail.streams);
+    }
+    if (!this.#fallback || !STREAM_EVENT_TYPES.includes(type)) this.#dispatchDetail(type, detail);
+  }
+
+  /** @param {StreamEntry[]} streams */
+  #selectFirstStream(streams) {
+    const liveNames = streams.filter((stream) => stream.is_live).map(({ name }) => name);
+    const isUnselected = this.#options.stream === undefined && !this.#hasPlayed;
+    if (isUnselected && liveNames.length > 0 && !liveNames.includes('')) this.switchStream(liveNames[0]);
+  }
+
   /**
-   * @param {ViewerEvent} event
-   * @returns {void}
+   * @param {Segment} segment
+   * @param {boolean} isLate
+   * @param {number} requiredSegmentCount Of those just before it, for decoding.
+   * @param {object} detail
    */
-  #handleEvent({ type, record, postTime, requiredSegmentCount = 0, ...detail }) {
-    if (type === 'status') {
-      this.#status = /** @type {Statistics} */ (detail);
-      this.#hasReceivedMedia ||= detail.senders.some((sender) => sender.receive_rate_kbps > 0);
+  #playSegment(segment, isLate, requiredSegmentCount, detail) {
+    this.#sourceSelector.recordPlay(performance.now(), requiredSegmentCount === 0 && !isLate, this.#fallback?.motionState);
+    this.#attachSource();
+    if (this.#fallback) {
+      if (this.#hasPlayed) this.#gaps.addDroppedSegment(segment);
       return;
     }
-    if (type === 'violation') {
-      this.#policyViolation ??= detail.message;
-      return;
+    if (isLate || requiredSegmentCount > this.#playedCountSinceDrop) {
+      this.#playedCountSinceDrop = 0;
+      this.#gaps.addDroppedSegment(segment);
+      const reason = isLate ? 'late' : 'no_keyframe';
+      return this.#dispatchDetail('skipped', { segment: segment.number, reason, duration_ms: segment.duration_ms });
     }
-    if (type === 'preview') {
-      if (this.#lastSegment === 0) this.#livePlayer.showPreview(parseRecord(record));
-      return;
+    segment.is_break ||= this.#playedCountSinceDrop === 0;
+    this.#playedCountSinceDrop += 1;
+    this.#hasPlayed = true;
+    const gap = this.#gaps.takeGap(segment.number);
+    this.#livePlayer.appendSegment(segment);
+    if (gap) this.#dispatchDetail('gap', gap);
+    this.#dispatchDetail('played', detail);
+  }
+
+  /** @param {string} message */
+  #handleError(message) {
+    const description = describeError(message);
+    this.#stopViewer();
+    if (this.#options.hls_url && description.label !== 'No access') {
+      this.#sourceSelector.selectHls();
+      this.#attachSource();
+      return this.#dispatchDetail('log', { message });
     }
-    if (type === 'gap') return this.#addGap(detail.min_duration_ms, detail.max_duration_ms ?? Infinity);
-    if (type === 'played') {
-      const segment = parseRecord(record);
-      const isLate = Date.now() - postTime > MAX_EVENT_DELAY_MS;
-      if (isLate || requiredSegmentCount > this.#playedCountSinceDrop) {
-        this.#playedCountSinceDrop = 0;
-        this.#addGap(segment.duration_ms, segment.duration_ms + 1); // `duration_ms` is rounded down.
-        const reason = isLate ? 'late' : 'no_keyframe';
-        return this.#handleEvent({ type: 'skipped', segment: detail.segment, reason, duration_ms: segment.duration_ms });
-      }
-      segment.is_break ||= this.#playedCountSinceDrop === 0;
-      this.#playedCountSinceDrop += 1;
-      this.#dispatchGap(detail.segment);
-      this.#lastSegment = detail.segment;
-      this.#livePlayer?.appendSegment(segment); // A listener may have destroyed the player.
-    } else if (type === 'error') {
-      const description = describeError(detail.message);
-      if (this.#options.hls_url && description.label !== 'No access') {
-        this.#startFallback();
-        return this.#handleEvent({ type: 'log', ...detail });
-      }
-      this.#stopWorker();
-      this.#status = { state: 'failed', senders: [] };
-      this.#finalDescription = description;
-    }
+    this.#detachSource();
+    this.#sourceSelector = new SourceSelector(performance.now());
+    if (this.#hasPlayed) this.#gaps.addGap(0, Infinity); // For a viewer that a new token starts.
+    this.#status = { state: 'failed', senders: [] };
+    this.#finalDescription = description;
+    this.#dispatchDetail('error', { message });
+  }
+
+  /**
+   * @param {string} type
+   * @param {object} detail
+   */
+  #dispatchDetail(type, detail) {
     this.dispatchEvent(new CustomEvent(type, { detail }));
   }
 
-  /**
-   * @param {number} minDurationMs
-   * @param {number} maxDurationMs Infinity if unknown.
-   */
-  #addGap(minDurationMs, maxDurationMs) {
-    this.#gap ??= { minDurationMs: 0, maxDurationMs: 0 };
-    this.#gap.minDurationMs += minDurationMs;
-    this.#gap.maxDurationMs += maxDurationMs;
-  }
-
-  /** @param {number} segment The one that is about to be played. */
-  #dispatchGap(segment) {
-    const gap = this.#gap;
-    this.#gap = null;
-    if (!gap) return;
-    const maxDurationMs = gap.maxDurationMs === Infinity ? null : gap.maxDurationMs;
-    const detail = { segment, min_duration_ms: gap.minDurationMs, max_duration_ms: maxDurationMs };
-    this.dispatchEvent(new CustomEvent('gap', { detail }));
-  }
-
   #reportStatus() {
-    const { state } = this.#status;
-    if (this.#lastSegment > 0 || (state === 'starting' ? this.#hasReceivedMedia : !FALLBACK_STATES.includes(state))) {
-      this.#fallbackTime = performance.now() + FALLBACK_TIMEOUT_MS;
-    }
-    if (this.#options.hls_url && performance.now() >= this.#fallbackTime) this.#startFallback();
-    this.dispatchEvent(new CustomEvent('status', { detail: { ...this.#status, notice: '', ...this.#describeStatus() } }));
+    this.#sourceSelector.updateStatus(performance.now(), this.#status, this.#options.hls_url && !this.#livePlayer?.isPaused);
+    this.#attachSource();
+    const status = this.#fallback ? { state: 'hls', transport: 'hls', senders: /** @type {SenderStatistics[]} */ ([]) } : this.#status;
+    this.#dispatchDetail('status', { ...status, stream: this.#options.stream ?? '', notice: '', ...this.#describeStatus() });
   }
 
   /** @returns {PlaybackDescription} */
@@ -204,17 +300,21 @@ export class BraidcastPlayer extends EventTarget {
     return isBlocked ? { label: 'Blocked', message: this.#policyViolation } : description;
   }
 
-  #startFallback() {
-    this.#stopWorker();
-    this.#status = { state: 'hls', senders: [] };
-    this.#fallback = new HlsFallback(this.#video, this.#options.hls_url, this.#options.token, compileModule);
+  // Gives the element to the selected source, unless that has it.
+  #attachSource() {
+    const { hls_url: hlsUrl, stream, token } = this.#options;
+    if (this.#sourceSelector.source === 'hls' && !this.#fallback) {
+      this.#detachSource();
+      this.#fallback = new HlsFallback(this.#video, getPlaylistUrl(hlsUrl, stream), token, compileModule);
+    } else if (this.#sourceSelector.source === 'viewer' && !this.#livePlayer && this.#worker) {
+      this.#detachSource();
+      this.#livePlayer = new LivePlayer(this.#video, this.#lastFrame);
+    }
   }
 
-  #stopWorker() {
-    if (!this.#worker) return;
-    this.#worker.onmessage = this.#worker.onerror = null;
-    this.#worker.postMessage(null);
-    this.#livePlayer.destroy();
-    this.#worker = this.#livePlayer = null;
+  #detachSource() {
+    this.#livePlayer?.destroy();
+    this.#fallback?.destroy();
+    this.#livePlayer = this.#fallback = null;
   }
 }

@@ -35,6 +35,12 @@ export class CdnAccess {
     this.#loadModule = loadModule;
   }
 
+  /** @param {string} token */
+  setToken(token) {
+    this.#token = token;
+    this.#credential.expiryTimeS = 0;
+  }
+
   /**
    * `denial` is the CDN's reason to refuse the token, as a state of describeStreamState.
    * @returns {Promise<{response: Response, denial?: string}>}

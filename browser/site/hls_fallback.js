@@ -1,8 +1,9 @@
-// Plays the broadcaster's HLS address where WebTransport is missing or blocked.
+// Plays the broadcaster's HLS address while the viewer cannot play.
 
 import { CdnAccess, FIXED_ADDRESS_LIFETIME_S, removeCredentials } from './cdn_access.js';
 import { correctMpegAudioTimestamps } from './hls_mpeg_audio.js';
 import { HlsSegmentAdapter } from './hls_segment_adapter.js';
+import { ListenerSet } from './listener_set.js';
 import { describeStreamState, isAccessDenial } from './playback_state.js';
 import { makeTimeoutSignal } from './timeout_signal.js';
 
@@ -52,7 +53,7 @@ export class HlsFallback {
   #access;
   /** @type {Hls | null} */
   #hls = null;
-  #listeners = new AbortController();
+  #listeners = new ListenerSet();
   #isActive = false; // The element has a source that has neither failed nor ended.
   /** @type {string[] | null} */
   #trackNames = null; // Those for which hls.js has made buffers.
@@ -87,7 +88,7 @@ export class HlsFallback {
      * @param {string} type
      * @param {() => void} listener
      */
-    const addListener = (type, listener) => video.addEventListener(type, listener, { signal: this.#listeners.signal });
+    const addListener = (type, listener) => this.#listeners.addListener(video, type, listener);
     addListener('timeupdate', () => this.#recordProgress());
     addListener('pause', () => this.#handlePause());
     addListener('play', () => this.#handleResumption());
@@ -116,8 +117,18 @@ export class HlsFallback {
   }
 
   destroy() {
-    this.#listeners.abort();
+    this.#listeners.removeListeners();
     this.#stopPlayback();
+  }
+
+  /** @param {string} token */
+  setToken(token) {
+    this.#access.setToken(token);
+  }
+
+  get motionState() {
+    if (this.#isPlaying) return 'playing';
+    return this.#isPaused ? 'paused' : 'stalled';
   }
 
   get #isPlaying() {
@@ -225,8 +236,7 @@ export class HlsFallback {
 
   // While the picture stands, the playlist tells why, and when to start again.
   async #controlPlayback() {
-    const { signal } = this.#listeners;
-    for (; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, CONTROL_INTERVAL_MS))) {
+    for (; !this.#listeners.isRemoved; await new Promise((resolve) => setTimeout(resolve, CONTROL_INTERVAL_MS))) {
       if (this.#isPlaying) {
         this.#playlistState = 'playing';
         this.#checkTime = performance.now();
@@ -271,7 +281,7 @@ export class HlsFallback {
    * @param {number} [sequenceNumber]
    */
   #startPlayback(sequenceNumber) {
-    if (!window.Hls || this.#listeners.signal.aborted) return;
+    if (!window.Hls || this.#listeners.isRemoved) return;
     this.#hls?.destroy();
     this.#isActive = true;
     this.#startTime = performance.now();

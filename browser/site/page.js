@@ -1,4 +1,5 @@
 import { renderFullscreenMessage } from './fullscreen_message.js';
+import { StreamMenu } from './stream_menu.js';
 
 const RETRY_DELAY_MS = 3000;
 
@@ -34,11 +35,26 @@ async function startPlayer() {
   // Browsers send the fragment to no server, not even in a Referer header.
   const player = new playerModule.BraidcastPlayer(video, {
     token: new URLSearchParams(`token=${location.hash.slice(1)}`).get('token'),
+    stream: new URLSearchParams(location.search).get('stream') ?? undefined,
+    transport: new URLSearchParams(location.search).get('transport'),
     config,
     configUrl: 'braidcast.json',
     lastFrame: document.querySelector('#last-frame'),
   });
-  player.addEventListener('status', (event) => renderStatus(/** @type {CustomEvent} */ (event).detail));
+  const menu = new StreamMenu(document.getElementById('streams'), (name) => {
+    const url = new URL(location.href);
+    url.searchParams.set('stream', name);
+    history.replaceState(null, '', url.href); // A reload keeps the stream.
+    player.switchStream(name);
+  });
+  /**
+   * @param {string} type
+   * @param {(detail: any) => void} listener
+   */
+  const addListener = (type, listener) => player.addEventListener(type, (event) => listener(/** @type {CustomEvent} */ (event).detail));
+  addListener('status', renderStatus);
+  addListener('status', ({ stream }) => menu.markSelection(stream));
+  addListener('streams', ({ streams }) => menu.renderStreams(streams));
 }
 
 function startPlayerWithRetries() {

@@ -7,7 +7,7 @@
  * @returns {string | undefined}
  */
 export function describePolicyViolation({ disposition, effectiveDirective, blockedURI }, config) {
-  const urls = [config.hls_url, ...config.seeders.map((address) => `https://${address}`)];
+  const urls = [config.hls_url, ...config.websocket_urls ?? [], ...config.seeders.map((address) => `https://${address}`)];
   /** @param {string} url */
   const getOrigin = (url) => new URL(url, location.href).origin;
   const isPlayerResource = blockedURI === 'wasm-eval' || blockedURI.endsWith('/worker.js') ||

@@ -31,16 +31,14 @@ const MAX_BUFFERED_DATAGRAM_COUNT = 1024;
  */
 function selectCertificateHashes({ first_period_index: firstIndex, period_s: periodS, sha256: hashes }) {
   const index = Math.floor(Date.now() / 1000 / periodS) - firstIndex;
-  if (!hashes[index]) {
-    throw new Error('the page has no certificate for today: check the date of this device, or renew braidcast.json');
-  }
+  if (!hashes[index]) return [];
   return hashes.slice(Math.max(0, index - 1), index + 2).map((hex) => (
     { algorithm: 'sha-256', value: Uint8Array.from(hex.match(/../g), (digits) => parseInt(digits, 16)) }));
 }
 
 export class SessionPool {
   /** @type {PageConfig['certificates']} */
-  #certificates;
+  certificates;
   #handlers;
   /** @type {Map<string, Session>} */
   #sessions = new Map();
@@ -51,18 +49,40 @@ export class SessionPool {
 
   /**
    * @param {PageConfig['certificates']} certificates
-   * @param {{handleDatagram(address: string, payload: Uint8Array): void, handleSessionStart(address: string): void}} handlers
+   * @param {SessionHandlers} handlers
    */
   constructor(certificates, handlers) {
-    this.setCertificates(certificates);
+    this.certificates = certificates;
     this.#handlers = handlers;
     setInterval(() => this.#openDeferredSessions(performance.now()), DEFERRED_RETRY_INTERVAL_MS);
   }
 
-  /** @param {PageConfig['certificates']} certificates */
-  setCertificates(certificates) {
-    selectCertificateHashes(certificates);
-    this.#certificates = certificates;
+  hasCertificate() {
+    return selectCertificateHashes(this.certificates).length > 0;
+  }
+
+  /**
+   * Starts a handshake once the limiter allows it. It replaces an open session, which may date from before an outage.
+   * @param {string} address
+   */
+  openSession(address) {
+    if (this.#sessions.get(address)?.writer) this.#closeSession(address);
+    if (this.#sessions.has(address)) return;
+    this.#deferralTimes.set(address, performance.now());
+    this.#startHandshake(performance.now(), address);
+  }
+
+  // Their congestion windows are full, and stay so until a probe timeout.
+  closeSilentSessions() {
+    for (const [address, { unansweredTime }] of this.#sessions) {
+      if (performance.now() - unansweredTime > ANSWER_TIMEOUT_MS) this.#closeSession(address);
+    }
+  }
+
+  /** @param {string} address */
+  #closeSession(address) {
+    this.#sessions.get(address).transport.close();
+    this.#sessions.delete(address);
   }
 
   /**
@@ -73,10 +93,7 @@ export class SessionPool {
   sendDatagram(address, payload) {
     const now = performance.now();
     const session = this.#sessions.get(address);
-    if (!session) {
-      this.#deferralTimes.set(address, now);
-      return this.#openSession(now, address);
-    }
+    if (!session) return this.openSession(address);
     const silenceMs = now - this.#unansweredTime;
     if (!session.writer) return;
     if (payload.length >= MIN_SPACED_DATAGRAM_SIZE && silenceMs > ANSWER_TIMEOUT_MS) {
@@ -100,7 +117,7 @@ export class SessionPool {
   #openDeferredSessions(now) {
     for (const [address, time] of this.#deferralTimes) {
       if (now - time > MAX_DEFERRED_AGE_MS) this.#deferralTimes.delete(address);
-      else if (this.#countAnsweringSessions(now) === 0) this.#openSession(now, address);
+      else if (this.#countAnsweringSessions(now) === 0) this.#startHandshake(now, address);
     }
   }
 
@@ -108,15 +125,14 @@ export class SessionPool {
    * @param {number} now
    * @param {string} address
    */
-  #openSession(now, address) {
+  #startHandshake(now, address) {
     if (!this.#limiter.canStartHandshake(now, address, this.#countAnsweringSessions(now))) return;
     if (this.#sessions.size >= MAX_SESSION_COUNT) {
       const [oldestAddress, oldest] = [...this.#sessions].reduce((a, b) => (a[1].sendTime <= b[1].sendTime ? a : b));
       if (now - oldest.sendTime < MIN_IDLE_DURATION_MS) return;
-      this.#sessions.delete(oldestAddress);
-      oldest.transport.close();
+      this.#closeSession(oldestAddress);
     }
-    const serverCertificateHashes = selectCertificateHashes(this.#certificates);
+    const serverCertificateHashes = selectCertificateHashes(this.certificates);
     const transport = new WebTransport(`https://${address}${SESSION_PATH}`, { serverCertificateHashes });
     const session = { transport, sendTime: now, unansweredTime: Infinity };
     this.#sessions.set(address, session);
@@ -159,7 +175,7 @@ export class SessionPool {
     for (let payload; (payload = await reader.read().then(({ value }) => value, () => {}));) {
       this.#unansweredTime = session.unansweredTime = Infinity;
       this.#limiter.recordAnswer(performance.now());
-      this.#handlers.handleDatagram(address, payload);
+      this.#handlers.handleMessage(address, payload);
     }
   }
 }

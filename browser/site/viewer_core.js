@@ -21,6 +21,8 @@ export class ViewerCore {
   /** @type {number | undefined} */
   #timer;
   #timerDeadline = Infinity;
+  /** @type {Map<string, number>} */
+  #sourceIndexes = new Map(); // By address, which is then parsed only once.
 
   /**
    * Neither of the `handlers` may call this object.
@@ -63,8 +65,23 @@ export class ViewerCore {
   }
 
   /** @param {PageConfig} config */
-  setSeeders({ seeders }) {
-    this.#callModule('setSeeders', JSON.stringify(seeders));
+  setSeeders({ seeders, websocket_urls }) {
+    this.#callModule('setSeeders', JSON.stringify({ seeders, websocket_urls }));
+  }
+
+  /** @param {string} transport */
+  selectTransport(transport) {
+    this.#callModule('selectTransport', transport);
+  }
+
+  /** @param {string} name */
+  switchStream(name) {
+    this.#callModule('switchStream', name);
+  }
+
+  /** @param {string} token */
+  renewToken(token) {
+    this.#callModule('renewToken', token);
   }
 
   /**
@@ -72,7 +89,26 @@ export class ViewerCore {
    * @param {Uint8Array} payload
    */
   receiveDatagram(address, payload) {
-    this.#callModule('receiveDatagram', address, payload);
+    if (!this.#exports) return;
+    const sourceIndex = this.#getSourceIndex(address);
+    this.#writeInput(payload);
+    this.#exports.receiveDatagram(sourceIndex, 0, payload.length);
+    this.#processTimeouts();
+  }
+
+  /**
+   * @param {string} url
+   * @param {Uint8Array} message Datagrams, each after its size as a big-endian 16-bit integer.
+   */
+  receiveFramedDatagrams(url, message) {
+    if (!this.#exports) return;
+    const sourceIndex = this.#getSourceIndex(url);
+    this.#writeInput(message);
+    for (let offset = 2, size; offset < message.length; offset += size + 2) {
+      size = message[offset - 2] << 8 | message[offset - 1];
+      if (offset + size <= message.length) this.#exports.receiveDatagram(sourceIndex, offset, size);
+    }
+    this.#processTimeouts();
   }
 
   /** @param {string} address */
@@ -82,6 +118,7 @@ export class ViewerCore {
 
   stopViewer() {
     this.#callModule('stopViewer', '');
+    this.#exports = null;
   }
 
   /**
@@ -111,19 +148,23 @@ export class ViewerCore {
     new Uint8Array(this.#exports.memory.buffer).set(bytes, pointer);
   }
 
+  /** @param {string} address */
+  #getSourceIndex(address) {
+    if (!this.#sourceIndexes.has(address)) {
+      this.#writeInput(encoder.encode(address));
+      this.#sourceIndexes.set(address, this.#exports.addSource());
+    }
+    return this.#sourceIndexes.get(address);
+  }
+
   /**
    * @param {string} name
    * @param {string} text
-   * @param {ArrayLike<number>} payload
    */
-  #callModule(name, text, payload = []) {
+  #callModule(name, text) {
     if (!this.#exports) return;
-    const prefix = encoder.encode(text);
-    const pointer = this.#exports.resizeInput(prefix.length + payload.length);
-    const memory = new Uint8Array(this.#exports.memory.buffer);
-    memory.set(prefix, pointer);
-    memory.set(payload, pointer + prefix.length);
-    this.#exports[name](prefix.length);
+    this.#writeInput(encoder.encode(text));
+    this.#exports[name]();
     this.#processTimeouts();
   }
 

@@ -1,16 +1,20 @@
 // Runs the viewer off the page's thread, where neither rendering nor a hidden tab's timer throttling delays it.
 
 import { describePolicyViolation } from './policy_violation.js';
-import { SessionPool } from './session_pool.js';
+import { SeederNetwork } from './seeder_network.js';
 import { ViewerCore } from './viewer_core.js';
 
 // Lets the closing requests leave, which free this viewer's grants at once.
 const STOP_DELAY_MS = 100;
 
-/** @type {SessionPool} */
-let sessions;
+/** @type {SeederNetwork} */
+let network;
 /** @type {ViewerCore} */
 let core;
+/** @type {ViewerOptions} */
+let options;
+let nextToken = '';
+let switchCount = 0; // Lets the page discard the events that were posted before its latest switch.
 
 /** @param {{message: string}} error */
 function postError({ message }) {
@@ -20,25 +24,56 @@ function postError({ message }) {
 addEventListener('error', (event) => postError(event.error ?? event));
 addEventListener('unhandledrejection', ({ reason }) => postError(reason));
 
-// The message is the viewer's options with the compiled `module`, or null to stop. Later options are changed settings.
-addEventListener('message', ({ data: options }) => {
-  if (!options) {
+/** @param {ViewerEvent} event */
+function handleEvent({ isIsolated, ...event }) {
+  if (event.type === 'status') {
+    network.updateContact(isIsolated);
+    event.transport = network.transport;
+  }
+  if (event.type === 'renewal' && !event.error) event.token = options.token = nextToken;
+  postMessage({ ...event, postTime: Date.now(), switchCount }, [event.record.buffer]);
+}
+
+// The page posts a name and an argument.
+/** @type {Record<string, (argument: any) => void>} */
+const COMMANDS = {
+  /** @param {ViewerOptions} initialOptions */
+  startViewer(initialOptions) {
+    options = initialOptions;
+    addEventListener('securitypolicyviolation', (event) => (
+      postMessage({ type: 'violation', message: describePolicyViolation(event, options) })));
+    core = new ViewerCore(options.module, { sendDatagram: (address, payload) => network.sendDatagram(address, payload), handleEvent });
+    network = new SeederNetwork(options, core);
+    core.startViewer({ ...options, transport: network.transport });
+  },
+  /** @param {PageConfig} config */
+  applyConfig(config) {
+    network.applyConfig(config);
+    core.setSeeders(config);
+  },
+  /** @param {string} name */
+  switchStream(name) {
+    ++switchCount;
+    options.stream = name;
+    core.switchStream(name);
+  },
+  /** @param {string} token */
+  renewToken(token) {
+    // An error ends an instance of the module, so one without a network tries the token first.
+    const trialCore = new ViewerCore(options.module, { sendDatagram() {}, handleEvent() {} });
+    try {
+      trialCore.startViewer({ ...options, transport: network.transport });
+      trialCore.renewToken(token);
+      trialCore.stopViewer();
+    } catch ({ message }) {
+      return postMessage({ type: 'renewal', error: message });
+    }
+    core.renewToken(nextToken = token);
+  },
+  stopViewer() {
     setTimeout(close, STOP_DELAY_MS);
-    return core?.stopViewer();
-  }
-  if (core) {
-    sessions.setCertificates(options.certificates);
-    return core.setSeeders(options);
-  }
-  addEventListener('securitypolicyviolation', (event) => (
-    postMessage({ type: 'violation', message: describePolicyViolation(event, options) })));
-  sessions = new SessionPool(options.certificates, {
-    handleDatagram: (address, payload) => core.receiveDatagram(address, payload),
-    handleSessionStart: (address) => core.probeSeeder(address),
-  });
-  core = new ViewerCore(options.module, {
-    sendDatagram: (address, payload) => sessions.sendDatagram(address, payload),
-    handleEvent: (event) => postMessage({ ...event, postTime: Date.now() }, { transfer: [event.record.buffer] }),
-  });
-  core.startViewer(options);
-});
+    if (network) core.stopViewer();
+  },
+};
+
+addEventListener('message', ({ data: [name, argument] }) => COMMANDS[name](argument));

@@ -38,7 +38,9 @@ class Demo {
         session_(make_watch_config(options)),
         update_timer_(session_.get_loop(), [this] { update_demo(); }) {
     if (options.browser_directory.empty()) return;
-    site_.emplace(options.browser_directory, format_page_config({list_endpoints()}, derive_seeder_key(key_)));
+    PageConfig config{list_endpoints()};
+    for (const Endpoint& seeder : config.seeders) config.websocket_urls.push_back({"127.0.0.1", seeder.port, false});
+    site_.emplace(options.browser_directory, format_page_config(config, derive_seeder_key(key_)));
   }
 
   int run_until_finished() {
@@ -81,8 +83,9 @@ class Demo {
         "'{0}stream.ts?until=discontinuity'\n"
         "{1}Press Ctrl-C to stop.\n",
         session_.get_url(),
-        site_ ? fmt::format("A fan's link, which pulls from the seeders itself: {}#{}\n", site_->get_url(),
-                            format_key(token_))
+        site_ ? fmt::format("A fan's link, which pulls from the seeders itself: {0}#{1}\n"
+                            "The same over WebSocket, as on a television: {0}?transport=websocket#{1}\n",
+                            site_->get_url(), format_key(token_))
               : "");
   }
 
@@ -140,7 +143,7 @@ class Demo {
 
   const bool is_terminal_ = isatty(STDOUT_FILENO) == 1;
   const PublisherKey key_{generate_secret()};
-  const ViewerToken token_ = issue_viewer_token(key_, 0, 0);
+  const ViewerToken token_ = issue_viewer_token(key_, 0, 0, {""});
   const TimePoint start_time_ = read_clock();
   const Duration kill_interval_;
   DemoPool pool_;

@@ -2,11 +2,13 @@
 
 #include "common/endpoint.h"
 #include "protocol/keys.h"
+#include "protocol/websocket_url.h"
 
 namespace braidcast {
 
 struct PageConfig {
   std::vector<Endpoint> seeders;
+  std::vector<WebSocketUrl> websocket_urls;
   std::string hls_url;  // Empty for no fallback.
   int live_delay_ms = 4000;
 };

@@ -21,6 +21,7 @@ constexpr std::chrono::years kValidity{10};
 struct PageOptions {
   std::string key_path;
   std::vector<std::string> seeders;
+  std::vector<std::string> websocket_urls;
   PageConfig config;
 };
 
@@ -33,6 +34,14 @@ void check_seeder_ports(const std::vector<Endpoint>& seeders) {
   }
   if (blocked_count == seeders.size())
     throw UserError("--seeders has only ports that browsers block; expected another port, such as 7100");
+}
+
+void check_websocket_ports(const std::vector<WebSocketUrl>& urls) {
+  for (const WebSocketUrl& url : urls) {
+    if (!is_port_blocked_by_browsers(url.port)) continue;
+    throw UserError("--websocket-urls has {}, whose port browsers block; expected another port, such as 443",
+                    format_websocket_url(url));
+  }
 }
 
 }  // namespace
@@ -48,6 +57,7 @@ std::string format_page_config(const PageConfig& config, const SeederKey& key) {
   }
   nlohmann::ordered_json root{{"version", 1}, {"live_delay_ms", config.live_delay_ms}, {"hls_url", config.hls_url}};
   for (const Endpoint& seeder : config.seeders) root["seeders"].push_back(format_endpoint(seeder));
+  for (const WebSocketUrl& url : config.websocket_urls) root["websocket_urls"].push_back(format_websocket_url(url));
   root["certificates"] = {
       {"period_s", kCertificatePeriod.count()}, {"first_period_index", first_index}, {"sha256", hashes}};
   return root.dump(1) + "\n";
@@ -58,7 +68,10 @@ CommandRunner configure_page_config_command(CLI::App& parser) {
   parser.add_option("--key", options->key_path, "The seeder key")->required()->type_name("FILE");
   add_address_list_option(parser, "--seeders", options->seeders, "Bootstrap seeders; names are resolved now")
       ->required();
-  parser.add_option("--hls-url", options->config.hls_url, "Playlist for browsers and networks without WebTransport")
+  add_address_list_option(parser, "--websocket-urls", options->websocket_urls,
+                          "Bootstrap seeders for fans without UDP or WebTransport")
+      ->type_name("wss://NAME:PORT,...");
+  parser.add_option("--hls-url", options->config.hls_url, "Playlist for fans who can use neither transport")
       ->type_name("URL");
   add_number_option(parser, "--live-delay-ms", options->config.live_delay_ms, kMinLiveDelayMs, kMaxLiveDelayMs,
                     "Delay behind the live edge");
@@ -67,6 +80,8 @@ CommandRunner configure_page_config_command(CLI::App& parser) {
   return [options] {
     options->config.seeders = resolve_endpoints("--seeders", options->seeders);
     check_seeder_ports(options->config.seeders);
+    options->config.websocket_urls = parse_websocket_urls(options->websocket_urls);
+    check_websocket_ports(options->config.websocket_urls);
     print_result(format_page_config(options->config, read_seeder_key(options->key_path)));
     return kExitSuccess;
   };

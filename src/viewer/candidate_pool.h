@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <map>
 
 #include "common/random.h"
@@ -100,7 +102,8 @@ class CandidatePool {
   Transport transport_ = Transport::kDatagram;
   std::vector<Candidate> candidates_;
   std::vector<Candidate> unselected_candidates_;
-  std::map<Endpoint, WebSocketUrl> urls_;  // Only configured and verified ones. A sender may outlive its candidate.
+  absl::node_hash_map<Endpoint, WebSocketUrl>
+      urls_;  // Only configured and verified ones. A sender may outlive its candidate.
 };
 
 }  // namespace braidcast

@@ -10,13 +10,14 @@ import time
 import urllib.parse
 from pathlib import Path
 
-from processes import REPOSITORY, allocate_port, run_braidcast
+from browser_link import get_relay_host
+from processes import REPOSITORY, allocate_address, allocate_port, run_braidcast
 
 BROWSERS = ["chromium", "firefox"]
 SITE_DIRECTORY = REPOSITORY / "build-browser" / "site"
 CHROMIUM_FLAGS = ["headless", "disable-gpu", "no-first-run", "disable-background-networking", "disable-sync",
                   "disable-component-update", "no-proxy-server", "disable-popup-blocking",
-                  "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
+                  "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"]
 # Without name resolution, Firefox contacts none of its maker's services.
 FIREFOX_PREFERENCES = {"network.dns.disabled": True, "network.trr.mode": 5, "network.proxy.type": 0,
                        "network.connectivity-service.enabled": False, "network.captive-portal-service.enabled": False,
@@ -73,6 +74,10 @@ class Site(http.server.ThreadingHTTPServer):
                                *arguments, check=True)
         (self.directory / "braidcast.json").write_text(result.stdout)
 
+    def write_websocket_config(self, seeders, *arguments):
+        self.write_config(",".join(seeder.public_address for seeder in seeders), "--websocket-urls",
+                          ",".join(seeder.websocket_url for seeder in seeders), *arguments)
+
     def interrupt_link(self, duration_s):
         """Requires start_seeders_behind_link."""
         self.is_reachable = False
@@ -104,11 +109,23 @@ def start_seeders_behind_link(deployment, count, *arguments, loss=0, rtt_ms=30, 
     deployment.link = deployment.start_process("link", [
         sys.executable, Path(__file__).with_name("browser_link.py"), loss, rtt_ms, downlink_mbps,
         *(f"{relay_port}:{port}" for relay_port, port in port_pairs)])
+    deployment.link.wait_for_log("relaying")
     return [start_relayed_seeder(deployment, f"127.0.0.1:{port}", f"127.0.0.1:{relay_port}", *arguments)
             for relay_port, port in port_pairs]
 
 
 def start_relayed_seeder(deployment, address, public_address, *arguments):
-    seeder = deployment.start_seeder("--advertise", public_address, *arguments, address=address)
-    seeder.public_address = public_address
+    """It also accepts WebSockets, which a page uses only after write_websocket_config."""
+    relay_port = int(public_address.split(":")[1])
+    websocket_host = f"{get_relay_host(relay_port)}:{relay_port}"
+    seeder = deployment.start_seeder("--advertise", public_address, "--websocket-listen", address, "--websocket-host",
+                                     websocket_host, *arguments, address=address)
+    seeder.public_address, seeder.websocket_url = public_address, f"ws://{websocket_host}"
+    return seeder
+
+
+def start_websocket_seeder(deployment, *arguments, address=None):
+    address = address or allocate_address()
+    seeder = deployment.start_seeder("--websocket-listen", address, *arguments, address=address)
+    seeder.public_address, seeder.websocket_url = address, f"ws://{address}"
     return seeder

@@ -1,4 +1,4 @@
-"""Measures the time from opening a fan's link to the first picture and to playback, in Chromium and Firefox.
+"""Measures the time from opening a fan's link to the first picture and to playback, with and without UDP.
 
 Usage: /usr/bin/python3 tests/e2e/measure_first_picture.py [VISIT_COUNT [RTT_MS [LOSS]]]
 
@@ -7,6 +7,8 @@ the web server takes one round trip, whatever its size. Visits begin at random p
 """
 import contextlib
 import io
+import itertools
+import signal
 import statistics
 import sys
 import tempfile
@@ -42,18 +44,20 @@ VISITOR_PAGE = """<!doctype html><body><script type="module">
 def measure_visits(deployment, site, visit_count=30, rtt_ms=30, loss=0):
     """Returns the events of the visits, by browser."""
     visit_count = int(visit_count)
-    path = encode_sample(deployment.directory / "sample.ts", 60 + (8 + rtt_ms / 15) * visit_count)
+    path = encode_sample(deployment.directory / "sample.ts", 90 + (16 + rtt_ms / 7) * visit_count)
     seeders = start_seeders_behind_link(deployment, 8, "--upload-cap-mbps", 400, loss=loss, rtt_ms=rtt_ms)
     deployment.start_publisher(path).wait_for_events("published", 3)
-    site.write_config(",".join(seeder.public_address for seeder in seeders[:3]))
+    site.write_websocket_config(seeders)
     site.response_delay_s = rtt_ms / 1000
     (site.directory / "visitor.html").write_text(VISITOR_PAGE)
     for index in range(visit_count):
         (site.directory / str(index)).symlink_to(".")
     visits = {}
-    for kind in BROWSERS:
+    for has_udp, kind in itertools.product((True, False), BROWSERS):
+        deployment.link.send_signal(signal.SIGUSR2 if has_udp else signal.SIGHUP)
         browser = site.start_browser(kind, page="visitor.html")
-        visits[kind] = browser.wait_for_events("visit", visit_count, timeout_s=30 + 15 * visit_count)
+        name = kind if has_udp else f"{kind} without UDP"
+        visits[name] = browser.wait_for_events("visit", visit_count, timeout_s=30 + 15 * visit_count)
         browser.kill()
     return visits
 

@@ -2,7 +2,7 @@
 
 #include <array>
 #include <atomic>
-#include <memory>
+#include <list>
 
 #include "common/endpoint.h"
 #include "protocol/keys.h"
@@ -22,12 +22,13 @@ class MemoryFile {
   FileDescriptor descriptor_;
 };
 
-// The demo's encoder, publisher and seeders: ordinary commands in child processes, on loopback, over emulated links.
+// The demo's encoders, publishers and seeders: ordinary commands in child processes, on loopback, over emulated links.
 class DemoPool {
  public:
   static constexpr std::size_t kSeederCount = 8;
 
-  // With an empty `input_location`, ffmpeg encodes a test picture. Throws UserError.
+  // With an empty `input_location`, ffmpeg encodes test pictures for the default stream and two named ones. Each seeder
+  // accepts WebSockets on the TCP port of its endpoint. Throws UserError.
   DemoPool(const PublisherKey& key, const std::string& input_location);
 
   // These three may be called from any thread.
@@ -51,15 +52,24 @@ class DemoPool {
     std::atomic<bool> is_kill_requested = false;
   };
 
+  struct DemoStream {
+    explicit DemoStream(std::string_view key) : key_file(key) {}
+
+    MemoryFile key_file;
+    std::optional<ChildProcess> encoder;
+    std::optional<ChildProcess> publisher;
+  };
+
+  // With `encoder_arguments`, the publisher reads ffmpeg's output.
+  void start_stream(const std::string& key, const std::string& encoder_arguments,
+                    std::vector<std::string> publisher_arguments);
   void start_seeder(std::size_t seeder_index);
 
-  MemoryFile publisher_key_file_;
   MemoryFile seeder_key_file_;
   MemoryFile log_file_;
   FileDescriptor null_device_;
   Endpoint publisher_endpoint_;
-  std::optional<ChildProcess> encoder_;
-  std::optional<ChildProcess> publisher_;
+  std::list<DemoStream> streams_;
   std::array<DemoSeederProcess, kSeederCount> seeders_;
 };
 

@@ -1,0 +1,76 @@
+#include "stream_output.h"
+
+#include "page_events.h"
+#include "viewer/gap_accumulator.h"
+
+namespace braidcast {
+namespace {
+
+// The page's thread can drop segments too, so it adds these up and dispatches the sum.
+void post_gap(const GapEvent& event) {
+  const RoundedGap gap = round_gap(event);
+  post_json({{"type", "gap"},
+             {"min_duration_ms", gap.min_duration_ms},
+             {"max_duration_ms", gap.max_duration_ms ? Json(*gap.max_duration_ms) : Json()}});
+}
+
+}  // namespace
+
+StreamOutput::StreamOutput(const Secret& content_secret, std::vector<std::string> codec_names, Duration live_delay)
+    : content_secret_(content_secret), feed_(std::move(codec_names)), status_tracker_(read_clock(), live_delay) {}
+
+void StreamOutput::handle_event(const Event& event) {
+  if (const auto* played = std::get_if<PlayedEvent>(&event)) {
+    play_segment(*played);
+  } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
+    post_skip(*skipped);
+  } else if (const auto* gap = std::get_if<GapEvent>(&event)) {
+    post_gap(*gap);
+  } else if (std::holds_alternative<StreamEndedEvent>(event)) {
+    status_tracker_.record_end();
+    post_json({{"type", "ended"}, {"message", ""}});
+  }
+}
+
+PlayerSegment StreamOutput::make_player_segment(const Segment& segment) const {
+  const auto media = std::make_shared<Bytes>();
+  decrypt_segment(segment, content_secret_, *media);
+  return {segment.commit.descriptor.segment, media, segment.commit.flags, false, segment.commit.duration};
+}
+
+void StreamOutput::post_preview(Viewer& viewer) {
+  if (has_picture_) return;
+  const std::optional<Segment> segment = viewer.find_preview_segment();
+  if (!segment) return;
+  has_picture_ = true;
+  // A copy of the feed, which must get each segment once.
+  post_json({{"type", "preview"}}, BrowserFeed(feed_).make_record(make_player_segment(*segment)));
+}
+
+void StreamOutput::play_segment(const PlayedEvent& event) {
+  PlayerSegment segment = make_player_segment(event.segment);
+  const std::string digest = format_hex(compute_sha256(*segment.media));
+  if (const auto reason = release_gate_.check_segment(read_clock(), event)) {
+    post_gap(make_exact_gap(segment.duration));
+    return post_skip({segment.number, *reason, segment.duration});
+  }
+  status_tracker_.record_play(read_clock());
+  has_picture_ = true;
+  segment.follows_gap = event.follows_gap || release_gate_.follows_skip();
+  post_json({{"type", "played"},
+             {"segment", segment.number},
+             {"size_bytes", segment.media->size()},
+             {"sha256", digest},
+             {"requiredSegmentCount", release_gate_.get_required_segment_count()}},
+            feed_.make_record(segment));
+}
+
+void StreamOutput::post_skip(const SkippedEvent& event) {
+  status_tracker_.record_skip(read_clock(), event.reason);
+  post_json({{"type", "skipped"},
+             {"segment", event.segment},
+             {"reason", format_skip_reason(event.reason)},
+             {"duration_ms", event.duration / 1ms}});
+}
+
+}  // namespace braidcast

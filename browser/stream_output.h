@@ -1,0 +1,35 @@
+#pragma once
+
+#include "media/outputs/browser_feed.h"
+#include "viewer/release_gate.h"
+#include "viewer/stream_status.h"
+
+namespace braidcast {
+
+// Posts the media of one stream to the page, and what is missing of it. A switch replaces it.
+class StreamOutput {
+ public:
+  // `codec_names` are those of BrowserFeed.
+  StreamOutput(const Secret& content_secret, std::vector<std::string> codec_names, Duration live_delay);
+
+  // Ignores the events that are not about the stream's media.
+  void handle_event(const Event& event);
+  // Posts the first segment before it is due, if `viewer` has it.
+  void post_preview(Viewer& viewer);
+  StreamState update_state(TimePoint now, const ViewerStatistics& statistics) {
+    return status_tracker_.update_status(now, statistics).state;
+  }
+
+ private:
+  [[nodiscard]] PlayerSegment make_player_segment(const Segment& segment) const;
+  void play_segment(const PlayedEvent& event);
+  void post_skip(const SkippedEvent& event);
+
+  Secret content_secret_;
+  ReleaseGate release_gate_;
+  BrowserFeed feed_;
+  StreamStatusTracker status_tracker_;
+  bool has_picture_ = false;
+};
+
+}  // namespace braidcast

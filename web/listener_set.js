@@ -1,0 +1,22 @@
+// Event listeners that are removed together. The `signal` option of addEventListener needs Chromium 90.
+
+export class ListenerSet {
+  /** @type {(() => void)[]} */
+  #removers = [];
+  isRemoved = false;
+
+  /**
+   * @param {EventTarget} target
+   * @param {string} type
+   * @param {(event: any) => void} listener
+   */
+  addListener(target, type, listener) {
+    target.addEventListener(type, listener);
+    this.#removers.push(() => target.removeEventListener(type, listener));
+  }
+
+  removeListeners() {
+    this.isRemoved = true;
+    for (const removeListener of this.#removers.splice(0)) removeListener();
+  }
+}
