@@ -1,5 +1,6 @@
 # Prometheus rules. docs/runbook.md says what to do about each alert.
-# If there are several streams, each target needs a `stream` label.
+# If there are several pools, each target needs a `stream` label that names its pool. Seeders tell the named streams of one
+# pool apart by the label `stream_name`.
 # They hold for scrape intervals of up to 2 minutes: where a range has too few samples, the latest ones replace it.
 groups:
   - name: braidcast
@@ -173,6 +174,37 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Viewers wait because the seeders that they reach are full, or are being shed
+
+      # The rules above sum a pool's streams, so large ones would mask a small one.
+      - alert: BraidcastStreamStopped
+        expr: >-
+          min by (stream, stream_name) (braidcast_seeder_stream_segment_age_seconds{stream_name!=""}) > 10
+          and min by (stream, stream_name) (braidcast_seeder_stream_live) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Stream {{ $labels.stream_name }} has not ended, but gets no new segments"
+      - alert: BraidcastStreamViewersSkipping
+        expr: >-
+          sum by (stream, stream_name) (rate(braidcast_seeder_stream_skipped_segments_total{stream_name!=""}[1m])
+            or irate(braidcast_seeder_stream_skipped_segments_total{stream_name!=""}[5m]) and braidcast_seeder_stream_live)
+          > 0.001 * sum by (stream, stream_name) (rate(braidcast_seeder_stream_played_segments_total[1m])
+            or irate(braidcast_seeder_stream_played_segments_total[5m]) and braidcast_seeder_stream_live)
+          and sum by (stream, stream_name) (braidcast_seeder_stream_viewers) >= 20
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The viewers of stream {{ $labels.stream_name }} skip over 0.1% of segments"
+      - alert: BraidcastStreamRefused
+        expr: count by (stream, stream_name) (max_over_time(braidcast_seeder_stream_refused[1m]) or braidcast_seeder_stream_refused)
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} seeders lack the memory or the bandwidth for stream {{ $labels.stream_name }}"
+      - alert: BraidcastStreamRateExcess
+        expr: min by (stream, stream_name) (braidcast_seeder_stream_excess_rate{stream_name!=""}) == 1
+        for: 45s
+        labels: {severity: warning}
+        annotations:
+          summary: "The bitrate of stream {{ $labels.stream_name }} has risen beyond what the pool has room for"
 
       # A seeder refuses new viewers at 0.9 of its capacity.
       - alert: BraidcastSeederNearCap

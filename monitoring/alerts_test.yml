@@ -379,3 +379,31 @@ tests:
         exp_samples:
           - {labels: '{alertname="BraidcastViewersRefused"}', value: 1}
       - {<<: *no_alerts, eval_time: 5m}
+
+  - name: named streams fail beside a healthy one and one that has ended
+    interval: 5s
+    input_series:
+      - *publishing
+      - {series: 'braidcast_seeder_stream_live{instance="s", stream_name="stopped"}', values: 1x49}
+      - {series: 'braidcast_seeder_stream_segment_age_seconds{instance="s", stream_name="stopped"}', values: 0+5x49}
+      - {series: 'braidcast_seeder_stream_live{instance="s", stream_name="ended"}', values: 0x49}
+      - {series: 'braidcast_seeder_stream_segment_age_seconds{instance="s", stream_name="ended"}', values: 0+5x49}
+      - {series: 'braidcast_seeder_stream_live{instance="s", stream_name="large"}', values: 1x49}
+      - {series: 'braidcast_seeder_stream_segment_age_seconds{instance="s", stream_name="large"}', values: 1x49}
+      - {series: 'braidcast_seeder_stream_segment_age_seconds{instance="t", stream_name="large"}', values: 0+5x49}
+      - {series: 'braidcast_seeder_stream_viewers{instance="s", stream_name="large"}', values: 100000x49}
+      - {series: 'braidcast_seeder_stream_played_segments_total{instance="s", stream_name="large"}', values: 0+500000x49}
+      - {series: 'braidcast_seeder_stream_skipped_segments_total{instance="s", stream_name="large"}', values: 0+10x49}
+      - {series: 'braidcast_seeder_stream_viewers{instance="s", stream_name="small"}', values: 30x49}
+      - {series: 'braidcast_seeder_stream_played_segments_total{instance="s", stream_name="small"}', values: 0+140x49}
+      - {series: 'braidcast_seeder_stream_skipped_segments_total{instance="s", stream_name="small"}', values: 0+10x49}
+      - {series: 'braidcast_seeder_stream_excess_rate{instance="s", stream_name="small"}', values: 1x49}
+      - {series: 'braidcast_seeder_stream_refused{instance="s", stream_name="new"}', values: 1x49}
+    promql_expr_test:
+      - expr: 'sum by (alertname, stream_name) (ALERTS{alertstate="firing"})'
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="BraidcastStreamStopped", stream_name="stopped"}', value: 1}
+          - {labels: '{alertname="BraidcastStreamViewersSkipping", stream_name="small"}', value: 1}
+          - {labels: '{alertname="BraidcastStreamRateExcess", stream_name="small"}', value: 1}
+          - {labels: '{alertname="BraidcastStreamRefused", stream_name="new"}', value: 1}

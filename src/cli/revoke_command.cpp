@@ -1,3 +1,5 @@
+#include <absl/strings/str_join.h>
+
 #include <CLI/CLI.hpp>
 #include <fstream>
 
@@ -59,6 +61,12 @@ int revoke_tokens(const RevokeOptions& options) {
   if (result.get_copy_count() == kMinRevocationCopyCount) {
     log_info("revoked {} tokens; at least {} servers confirmed that they saved them", config.token_ids.size(),
              kMinRevocationCopyCount);
+    if (key.certificate.scopes.count > 0) {
+      std::vector<std::string> prefixes;
+      std::ranges::transform(key.scopes, std::back_inserter(prefixes), &Scope::prefix);
+      log_info("the revocations apply only to the streams of --key, which are those under {}",
+               absl::StrJoin(prefixes, ", "));
+    }
     if (!result.has_independent_confirmations()) {
       log_warning(
           "the confirmations came through one seeder, which could forge them; to check it, list a second live one");

@@ -8,6 +8,7 @@
 #include "common/error.h"
 #include "runtime/loop/core_count.h"
 #include "runtime/revocation/revocation_database.h"
+#include "runtime/seeder/memory_limit.h"
 #include "runtime/seeder/seeder_process.h"
 #include "runtime/seeder/serving_threads.h"
 #include "runtime/storage/commit_file.h"
@@ -24,6 +25,7 @@ struct SeedOptions {
   std::string state_directory;
   std::string site;
   int thread_count = 0;
+  int memory_mib = 0;
   std::string zero_copy_mode = "auto";
 };
 
@@ -45,6 +47,8 @@ void add_seed_options(CLI::App& parser, const std::shared_ptr<SeedOptions>& opti
   add_number_option(
       parser, "--threads", options->thread_count, 1, kMaxServingThreadCount,
       "Threads that serve clients; they share the upload cap. Default: one per 4 Gbit/s of it, up to one per core");
+  add_number_option(parser, "--memory-mib", options->memory_mib, 1, 1 << 24,
+                    "Its memory, of which new streams may fill half. Default: the machine's, or its cgroup's limit");
   SocketConfig& socket = options->server.role.host.socket;
   const auto set_zero_copy_mode = [options, &parser](const std::string& mode) {
     options->zero_copy_mode = mode;
@@ -94,6 +98,7 @@ int run_seed_command(const SeedOptions& options, bool has_config_file) {
   const Endpoint local_endpoint = role.host.socket.local_endpoint;
   auto [config, names, websocket] = make_settings(options, local_endpoint);
   config.key = read_seeder_key(options.server.key_path);
+  config.memory_size = options.memory_mib > 0 ? DataSize{std::int64_t{options.memory_mib} << 20} : read_memory_limit();
   RevocationDatabase revocations(select_state_directory(options.state_directory, options.server.key_path),
                                  config.key.publisher_public_key);
   config.revocation_storage = &revocations;

@@ -40,6 +40,17 @@ const char* format_state(const SurveyedSeeder& seeder, bool has_capacity) {
   return has_capacity ? "accepting" : "refusing";
 }
 
+nlohmann::ordered_json summarize_streams(const PoolSurvey& survey) {
+  nlohmann::ordered_json streams = nlohmann::ordered_json::array();
+  for (const auto& [name, stream] : survey.sum_streams()) {
+    streams.push_back({{"name", name},
+                       {"live", stream.is_live},
+                       {"stream_mbps", stream.is_live ? stream.media_rate.to_mbps() : 0},
+                       {"viewers", (stream.viewer_hundredths + 50) / 100}});
+  }
+  return streams;
+}
+
 nlohmann::ordered_json summarize_pool(const PoolSurvey& survey, double viewer_mbps) {
   const DataRate media_rate = survey.compute_media_rate();
   const DataRate min_media_rate =
@@ -72,6 +83,7 @@ nlohmann::ordered_json summarize_pool(const PoolSurvey& survey, double viewer_mb
           {"stream_mbps", survey.has_current_stream() ? media_rate.to_mbps() : 0},
           {"viewer_mbps", viewer_mbps},
           {"spare_viewers", spare_viewer_count},
+          {"streams", summarize_streams(survey)},
           {"seeders", std::move(seeders)}};
 }
 
@@ -86,6 +98,13 @@ std::string format_table(const nlohmann::ordered_json& pool) {
                         address_width, seeder["state"].get<std::string>(), seeder["upload_cap_mbps"].get<double>(),
                         100 * seeder["utilization"].get<double>(), seeder["available_mbps"].get<double>(),
                         seeder["newest_segment"].get<SegmentNumber>());
+  }
+  if (!pool["streams"].empty()) text += "\nVIEWERS  Mbit/s  LIVE  STREAM\n";
+  for (const auto& stream : pool["streams"]) {
+    const auto name = stream["name"].get<std::string>();
+    text += fmt::format("{:7}  {:6.2f}  {:4}  {}\n", stream["viewers"].get<std::uint64_t>(),
+                        stream["stream_mbps"].get<double>(), stream["live"].get<bool>() ? "yes" : "no",
+                        name.empty() ? "(default)" : name);
   }
   return text +
          fmt::format("\n{} live seeders; {:.1f} of {:.1f} Mbit/s spare: about {} more viewers at {:.2f} Mbit/s each\n",
@@ -112,10 +131,7 @@ int run_status_command(const StatusOptions& options) {
     return kExitSuccess;
   }
   if (const auto& refusal = survey.get_node().get_refusal()) {
-    const bool lacks_default_stream = refusal->reason == Refusal::Reason::kUnknownStream && !options.access.stream_name;
-    log_error("a seeder refused the survey: {}",
-              lacks_default_stream ? "it carries only named streams; select a running one with --stream"
-                                   : describe_refusal(*refusal));
+    log_error("a seeder refused the survey: {}", describe_refusal(*refusal));
   } else {
     log_error("no seeder answered within {} s; the first bootstrap address is {}", options.duration_s,
               format_endpoint(access.bootstrap_seeders.front()));

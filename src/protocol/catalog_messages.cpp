@@ -1,5 +1,7 @@
 #include "protocol/catalog_messages.h"
 
+#include <fmt/core.h>
+
 #include "protocol/message_fields.h"
 
 namespace braidcast {
@@ -39,6 +41,29 @@ std::optional<Message> finish_decoding(WireReader& reader, Message message) {
 }
 
 }  // namespace
+
+std::string describe_refusal(const LeaseReply& reply) {
+  switch (reply.result) {
+    case LeaseResult::kExpiredKey:
+      return "the stream key has expired";
+    case LeaseResult::kRevokedKey:
+      return "the stream key was revoked";
+    case LeaseResult::kReplacedKey:
+      return "the pool carries it with a stream key that was issued later";
+    case LeaseResult::kNumberConflict:
+      return fmt::format("its name has the same hash as that of the running stream {}; choose another name",
+                         reply.conflicting_name);
+    case LeaseResult::kCatalogFull:
+      return fmt::format("the pool already carries {} named streams, which is its limit", kMaxStreamCount);
+    case LeaseResult::kNoMemory:
+      return "the seeder lacks the memory for its window; lower its bitrate, end another stream, or add memory";
+    case LeaseResult::kNoBandwidth:
+      return "the seeders' upload caps cannot carry its copies; lower its bitrate, end another stream, or raise the "
+             "caps";
+    default:
+      return "wrong key; the stream key must come from the publisher key of that pool";
+  }
+}
 
 void sign_record(Announcement& announcement, const Signer& stream_signer) {
   if (announcement.extensions.size == 0) announcement.extensions = Announcement::Extensions::make_default();
@@ -83,7 +108,7 @@ std::optional<LeaseReply> decode_control_message(ByteView payload) {
   WireReader reader(payload);
   read_header(reader, ControlType::kLeaseReply);
   return finish_decoding(reader, LeaseReply{reader.read_u64(), reader.read_u64(), reader.read_endpoint(),
-                                            reader.read_bounded(LeaseResult::kCatalogFull), reader.read_stream_name()});
+                                            reader.read_bounded(LeaseResult::kNoBandwidth), reader.read_stream_name()});
 }
 
 ByteView encode_message(const CatalogMessage& message, const MessageKey& key, MessageBuffer& buffer) {
@@ -100,6 +125,11 @@ ByteView encode_message(const CatalogMessage& message, const MessageKey& key, Me
   } else {
     write_count(writer, "digest count", message.digests.size(), kMaxStreamCount);
     for (const std::uint32_t digest : message.digests) writer.write_u32(digest);
+    write_count(writer, "contact count", message.contacts.size(), CatalogMessage::kMaxContactCount);
+    for (const Contact& contact : message.contacts) {
+      writer.write_endpoint(contact.endpoint);
+      writer.write_u32(contact.pool_tag);
+    }
   }
   return finish_message(writer, key);
 }
@@ -116,6 +146,8 @@ std::optional<CatalogMessage> decode_control_message(ByteView payload) {
   } else {
     message.digests.resize(reader.read_bounded(kMaxStreamCount));
     for (std::uint32_t& digest : message.digests) digest = reader.read_u32();
+    message.contacts.resize(reader.read_bounded(CatalogMessage::kMaxContactCount));
+    for (Contact& contact : message.contacts) contact = {reader.read_endpoint(), reader.read_u32()};
   }
   return finish_decoding(reader, std::move(message));
 }

@@ -44,6 +44,8 @@ enum class LeaseResult : std::uint8_t {
   kReplacedKey,  // The pool carries the stream with a later key.
   kNumberConflict,
   kCatalogFull,
+  kNoMemory,     // On this seeder.
+  kNoBandwidth,  // For the copies between seeders.
 };
 
 // Authenticated with the stream's control key. It is smaller than the request.
@@ -57,6 +59,9 @@ struct LeaseReply {
   bool operator==(const LeaseReply&) const = default;
 };
 
+// For any result but kGranted and kStaleCookie.
+std::string describe_refusal(const LeaseReply& reply);
+
 struct Lease {
   Announcement announcement;
   Duration age{};  // Since the publisher was last heard. At most kLeaseDuration.
@@ -66,9 +71,17 @@ struct Lease {
   bool operator==(const Lease&) const = default;
 };
 
+struct Contact {
+  Endpoint endpoint;
+  PoolTag pool_tag = 0;
+
+  bool operator==(const Contact&) const = default;
+};
+
 // Between seeders. Authenticated with the pool's control key. A comparison has up to three summaries, in turn.
 struct CatalogMessage {
   enum class Kind : std::uint8_t { kFirstSummary, kSecondSummary, kFinalSummary, kLease };
+  static constexpr std::uint8_t kMaxContactCount = 3;
 
   Kind kind = Kind::kFirstSummary;
   std::uint64_t cookie = 0;
@@ -77,6 +90,7 @@ struct CatalogMessage {
   PoolTag recipient_tag = 0;           // 0 for a configured peer.
   std::vector<std::uint32_t> digests;  // In a summary: one for each stream.
   Lease lease;                         // With kLease.
+  std::vector<Contact> contacts;       // In a summary: the seeders that the sender has heard last.
 
   bool operator==(const CatalogMessage&) const = default;
 };

@@ -199,6 +199,7 @@ IssuerKey parse_issuer_key(std::string_view text) {
                 reader.read_array<sizeof(Secret)>(),
                 {reader.read_array<sizeof(PublicKey)>(), reader.read_array<sizeof(Signature)>()},
                 read_scopes(reader)};
+  key.certificate.scopes = compute_revocation_scopes(key.scopes);
   require_complete_body(kIssuerKind, reader);
   return key;
 }

@@ -17,11 +17,14 @@ Credential derive_credential(const Secret& secret, const Claims& claims, StreamN
 }
 
 Bytes encode_statement(const IssuerCertificate& certificate) {
-  const ByteView label = view_bytes("braidcast issuer:");
-  Bytes statement(label.size() + sizeof(PublicKey));
+  const bool has_scopes = certificate.scopes.count > 0;
+  const ByteView label = view_bytes(has_scopes ? "braidcast scoped issuer:" : "braidcast issuer:");
+  Bytes statement(label.size() + sizeof(PublicKey) + sizeof(ScopeHashes));
   WireWriter writer(statement);
   writer.write_bytes(label);
   writer.write_bytes(certificate.public_key);
+  if (has_scopes) writer.write_scope_hashes(certificate.scopes);
+  statement.resize(writer.get_written().size());
   return statement;
 }
 
@@ -134,15 +137,28 @@ Credential derive_credential(const SeederKey& key, const Claims& claims) {
 
 Secret derive_issuer_secret(const SeederKey& key) { return derive_secret(key.pool_secret, "issuer"); }
 
+ScopeHashes compute_revocation_scopes(std::span<const Scope> scopes) {
+  ScopeHashes hashes;
+  for (const Scope& scope : scopes) {
+    if (scope.prefix.empty()) return {};
+    hashes.hashes.at(hashes.count++) = compute_stream_number(scope.prefix);
+  }
+  return hashes;
+}
+
 IssuerKey derive_issuer_key(const PublisherKey& key, const std::vector<std::string>& prefixes) {
   BRAIDCAST_ASSERT(prefixes.size() <= kMaxScopeCount);
   const StreamKey pool_key(key);
   IssuerKey issuer{.publisher_public_key = pool_key.pool_public_key,
-                   .issuer_secret = derive_issuer_secret(derive_seeder_key(pool_key)),
-                   .signer_seed = derive_secret(key.master_secret, "issuer signer")};
+                   .issuer_secret = derive_issuer_secret(derive_seeder_key(pool_key))};
+  for (const std::string& prefix : prefixes) issuer.scopes.push_back(narrow_scope(derive_root_scope(key), prefix));
+  issuer.certificate.scopes = compute_revocation_scopes(issuer.scopes);
+  // Certificates are public, so keys with different scopes must not share a signer.
+  issuer.signer_seed =
+      derive_secret(key.master_secret, "issuer signer",
+                    issuer.certificate.scopes.count > 0 ? encode_statement(issuer.certificate) : Bytes{});
   issuer.certificate.public_key = Signer(issuer.signer_seed).get_public_key();
   issuer.certificate.signature = derive_signer(pool_key).sign_message(encode_statement(issuer.certificate));
-  for (const std::string& prefix : prefixes) issuer.scopes.push_back(narrow_scope(derive_root_scope(key), prefix));
   if (prefixes.empty() || std::ranges::count(prefixes, "") > 0) issuer.content_secret = pool_key.content_secret;
   return issuer;
 }

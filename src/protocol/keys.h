@@ -89,6 +89,7 @@ struct SeederKey {
 struct IssuerCertificate {
   PublicKey public_key{};
   Signature signature{};
+  ScopeHashes scopes;  // The streams to which its revocations apply. Without any, all.
 
   bool operator==(const IssuerCertificate&) const = default;
 };
@@ -123,6 +124,8 @@ SeederKey derive_stream_seeder_key(const SeederKey& pool_key, const StreamCertif
 Verifier make_verifier(const SeederKey& key, SignatureCache* cache = nullptr);
 Credential derive_credential(const SeederKey& key, const Claims& claims);
 Secret derive_issuer_secret(const SeederKey& key);
+// IssuerCertificate::scopes for an issuer key with `scopes`.
+ScopeHashes compute_revocation_scopes(std::span<const Scope> scopes);
 // `prefixes` are up to kMaxScopeCount stream names or empty prefixes.
 IssuerKey derive_issuer_key(const PublisherKey& key, const std::vector<std::string>& prefixes = {""});
 [[nodiscard]] bool verify_record(const IssuerCertificate& certificate, const Verifier& verifier);

@@ -41,6 +41,8 @@ enum class ControlType : std::uint8_t {
   kLeaseReply,
   kAccessQuery = 0x38,  // This and the next are in cdn_access.h.
   kAccessAnswer,
+  kSurveyQuery,  // This and the next are in survey_messages.h.
+  kSurveyAnswer,
 };
 
 inline constexpr std::size_t kMessageHeaderSize = 1 + sizeof(StreamNumber);

@@ -7,9 +7,13 @@ namespace {
 
 using Kind = RevocationMessage::Kind;
 
+constexpr std::uint8_t kScopesMarker = 0xFF;  // Where a revocation without scopes has its token count.
+
 ByteView encode_statement(const Revocation& revocation, MessageBuffer& buffer) {
   WireWriter writer(buffer);
-  writer.write_bytes(view_bytes("braidcast revocation:"));
+  const ScopeHashes& scopes = revocation.certificate.scopes;
+  writer.write_bytes(view_bytes(scopes.count > 0 ? "braidcast scoped revocation:" : "braidcast revocation:"));
+  if (scopes.count > 0) writer.write_scope_hashes(scopes);
   for (const std::uint64_t token_id : revocation.token_ids) writer.write_u64(token_id);
   return writer.get_written();
 }
@@ -17,14 +21,25 @@ ByteView encode_statement(const Revocation& revocation, MessageBuffer& buffer) {
 void write_revocation(WireWriter& writer, const Revocation& revocation) {
   writer.write_bytes(revocation.certificate.public_key);
   writer.write_bytes(revocation.certificate.signature);
-  write_count(writer, "token count", revocation.token_ids.size(), Revocation::kMaxTokenCount);
+  if (revocation.certificate.scopes.count > 0) {
+    writer.write_u8(kScopesMarker);
+    writer.write_scope_hashes(revocation.certificate.scopes);
+  }
+  write_count(writer, "token count", revocation.token_ids.size(), get_max_token_count(revocation.certificate));
   for (const std::uint64_t token_id : revocation.token_ids) writer.write_u64(token_id);
   writer.write_bytes(revocation.signature);
 }
 
 Revocation read_revocation(WireReader& reader) {
   Revocation revocation{{reader.read_array<sizeof(PublicKey)>(), reader.read_array<sizeof(Signature)>()}};
-  revocation.token_ids.resize(reader.read_bounded(Revocation::kMaxTokenCount));
+  int token_count = reader.read_u8();
+  if (token_count == kScopesMarker) {
+    revocation.certificate.scopes = reader.read_scope_hashes();
+    reader.require_condition(revocation.certificate.scopes.count > 0);
+    token_count = reader.read_u8();
+  }
+  reader.require_condition(token_count <= get_max_token_count(revocation.certificate));
+  revocation.token_ids.resize(token_count);
   for (std::uint64_t& token_id : revocation.token_ids) token_id = reader.read_u64();
   revocation.signature = reader.read_array<sizeof(Signature)>();
   return revocation;

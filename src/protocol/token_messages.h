@@ -7,16 +7,21 @@ namespace braidcast {
 
 // The issuer's statement that some tokens are revoked. It never expires.
 struct Revocation {
-  static constexpr int kMaxTokenCount = 128;  // This many fit one datagram.
+  static constexpr int kMaxTokenCount = 128;        // This many fit one datagram.
+  static constexpr int kMaxScopedTokenCount = 120;  // The same with a certificate that has scopes.
 
   IssuerCertificate certificate;
   std::vector<std::uint64_t> token_ids;
   Signature signature{};
 
-  // Equal for equal `token_ids`.
+  // Equal for equal `token_ids` and scopes.
   [[nodiscard]] std::uint64_t compute_hash() const;
   bool operator==(const Revocation&) const = default;
 };
+
+inline int get_max_token_count(const IssuerCertificate& certificate) {
+  return certificate.scopes.count > 0 ? Revocation::kMaxScopedTokenCount : Revocation::kMaxTokenCount;
+}
 
 Revocation sign_revocation(const IssuerKey& key, std::span<const std::uint64_t> token_ids);
 // `verifier` has the publisher's public key.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "publisher/registration.h"
+
 namespace braidcast {
 namespace {
 
@@ -11,24 +13,6 @@ constexpr Duration kRenewalInterval = 1s;
 // Another seeder may still grant the lease, or answer.
 constexpr Duration kFailureDelay = 2s;
 constexpr Duration kWarningInterval = 30s;
-
-std::string describe_refusal(const LeaseReply& reply) {
-  switch (reply.result) {
-    case LeaseResult::kExpiredKey:
-      return "the stream key has expired";
-    case LeaseResult::kRevokedKey:
-      return "the stream key was revoked";
-    case LeaseResult::kReplacedKey:
-      return "the pool carries it with a stream key that was issued later";
-    case LeaseResult::kNumberConflict:
-      return fmt::format("its name has the same hash as that of the running stream {}; choose another name",
-                         reply.conflicting_name);
-    case LeaseResult::kCatalogFull:
-      return fmt::format("the pool already carries {} named streams, which is its limit", kMaxStreamCount);
-    default:
-      return "wrong key; the stream key must come from the publisher key of that pool";
-  }
-}
 
 }  // namespace
 
@@ -78,14 +62,14 @@ void StreamAnnouncer::receive_reply(TimePoint now, const Datagram& datagram) {
   }
 }
 
-void StreamAnnouncer::renew_leases(TimePoint now, bool has_live_seeders) {
+void StreamAnnouncer::renew_leases(TimePoint now, int live_seeder_count) {
   if (now - request_time_ < (has_lease_ ? kRenewalInterval : kFastHeartbeatInterval)) return;
   request_time_ = now;
-  if (!has_live_seeders && now - refusal_start_time_ >= kFailureDelay) {
+  if (live_seeder_count < kMinHolderCount && now - refusal_start_time_ >= kFailureDelay) {
     request_time_ = kNever;
     return output_.emit_event(FinishedEvent{refusal_message_});
   }
-  if (!has_live_seeders && now - silence_start_time_ >= kFailureDelay) {
+  if (live_seeder_count == 0 && now - silence_start_time_ >= kFailureDelay) {
     std::vector<std::string> addresses;
     addresses.reserve(seeders_.size());
     for (const auto& [endpoint, seeder] : seeders_) addresses.push_back(format_endpoint(endpoint));

@@ -17,8 +17,9 @@ class StreamAnnouncer {
 
   void set_seeders(std::span<const Endpoint> seeders);
   void receive_reply(TimePoint now, const Datagram& datagram);
-  // Call it periodically. It emits a FinishedEvent if the pool keeps refusing the stream and no seeder is registered.
-  void renew_leases(TimePoint now, bool has_live_seeders);
+  // Call it periodically. It emits a FinishedEvent if the pool keeps refusing the stream and too few seeders are
+  // registered to publish.
+  void renew_leases(TimePoint now, int live_seeder_count);
 
  private:
   struct BootstrapSeeder {

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kDormancyTimeout = kRetentionDuration + 5s;
 // Each costs every seeder its heartbeats. A publisher and its standby may have several addresses each.
 constexpr std::size_t kMaxPublisherCount = 8;
+// A publisher that the pool refuses has exited by then, and its successor may have a lower bitrate.
+constexpr Duration kRefusalDuration = 10s;
 
 TimePoint get_entry_renewal_time(const std::pair<const Endpoint, CatalogStream::Publisher>& entry) {
   return entry.second.renewal_time;
@@ -98,8 +100,18 @@ void Catalog::renew_lease(TimePoint now, StreamNumber stream, const Endpoint& pu
   if (const auto entry = publishers.find(publisher); entry != publishers.end()) entry->second.renewal_time = now;
 }
 
+void Catalog::refuse_stream(TimePoint now, StreamNumber stream, LeaseResult reason) {
+  streams_.at(stream).local_refusal = reason;
+  streams_.at(stream).local_refusal_time = now;
+  ++change_count_;
+}
+
 void Catalog::expire_leases(TimePoint now) {
   for (auto& [number, stream] : streams_) {
+    if (now - stream.local_refusal_time >= kRefusalDuration &&
+        std::exchange(stream.local_refusal, LeaseResult::kGranted) != LeaseResult::kGranted) {
+      ++change_count_;
+    }
     change_count_ += std::erase_if(
         stream.publishers, [&](const auto& entry) { return now - entry.second.renewal_time >= kLeaseDuration; });
   }

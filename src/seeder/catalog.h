@@ -17,6 +17,9 @@ struct CatalogStream {
   StreamCertificate certificate;
   std::uint64_t admission_number = 0;
   std::map<Endpoint, Publisher> publishers;  // At least one.
+  // Why this seeder has no replica, and since when. Other seeders decide for themselves.
+  LeaseResult local_refusal = LeaseResult::kGranted;
+  TimePoint local_refusal_time = kDistantPast;
 
   [[nodiscard]] TimePoint get_renewal_time() const;
   // Whether its publishers have been silent for longer than the window. Another stream may then replace it.
@@ -32,6 +35,8 @@ class Catalog {
   LeaseResult add_lease(TimePoint now, const Lease& lease);
   // Does nothing for an unknown publisher.
   void renew_lease(TimePoint now, StreamNumber stream, const Endpoint& publisher);
+  void refuse_stream(TimePoint now, StreamNumber stream, LeaseResult reason);
+  // Also expires refusals.
   void expire_leases(TimePoint now);
   template <typename Predicate>
   void remove_streams(const Predicate& is_invalid) {
@@ -41,7 +46,7 @@ class Catalog {
   [[nodiscard]] bool has_announcement(const Announcement& announcement) const;
   [[nodiscard]] std::uint64_t get_max_admission_number() const;
   [[nodiscard]] const std::map<StreamNumber, CatalogStream>& get_streams() const { return streams_; }
-  // Grows whenever a stream or a publisher is added or removed.
+  // Grows whenever a stream or a publisher is added or removed, and with each start and end of a refusal.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
  private:

@@ -13,7 +13,6 @@ constexpr Duration kRarePeerComparisonInterval = 5s;
 constexpr std::size_t kComparedPeerCount = 3;
 // A change goes at once to this many members, and to all contacts.
 constexpr std::size_t kFanOut = 6;
-constexpr std::size_t kMaxContactCount = 16;
 // A cookie is valid in the period of its creation and in the next.
 constexpr Duration kCookiePeriod = 5s;
 
@@ -38,6 +37,7 @@ void CatalogExchange::receive_datagram(TimePoint now, const Datagram& datagram) 
 void CatalogExchange::update_catalog(TimePoint now, std::span<const MemberRecord> members,
                                      std::span<const Endpoint> peers) {
   catalog_.expire_leases(now);
+  contacts_.expire_entries(now);
   catalog_.remove_streams(
       [&](const StreamCertificate& each) { return check_certificate(now, each) != LeaseResult::kGranted; });
   const bool has_changed =
@@ -52,9 +52,10 @@ void CatalogExchange::update_catalog(TimePoint now, std::span<const MemberRecord
     const MemberRecord& member = members[random_.draw_index(members.size())];
     recipients[member.endpoint] = member.pool_tag;
   }
-  if (has_changed) {
-    for (const Contact& contact : contacts_) recipients[contact.endpoint] = contact.pool_tag;
-  }
+  std::span contacts = contacts_.get_entries();
+  if (!has_changed && !contacts.empty())
+    contacts = contacts.subspan(random_.draw_index(contacts.size()), peers.empty() ? 0 : 1);
+  for (const ContactList::Entry& entry : contacts) recipients[entry.contact.endpoint] = entry.contact.pool_tag;
   const bool is_pool_large = member_count > 0 && members.size() >= kDirectoryBucketCount;
   if (!peers.empty() && (!is_pool_large || now - peer_comparison_time_ >= kRarePeerComparisonInterval)) {
     peer_comparison_time_ = now;
@@ -68,7 +69,7 @@ void CatalogExchange::update_catalog(TimePoint now, std::span<const MemberRecord
 
 std::vector<Endpoint> CatalogExchange::list_contacts() const {
   std::vector<Endpoint> endpoints;
-  std::ranges::transform(contacts_, std::back_inserter(endpoints), &Contact::endpoint);
+  std::ranges::transform(contacts_.list_senders(), std::back_inserter(endpoints), &Contact::endpoint);
   return endpoints;
 }
 
@@ -85,6 +86,7 @@ void CatalogExchange::receive_request(TimePoint now, const Datagram& datagram, c
   // A seeder that has just started may not know the earlier streams yet, so its wall clock ranks this one after them.
   const std::uint64_t admission_number = std::max(read_unix_ms(now), catalog_.get_max_admission_number() + 1);
   reply.result = add_lease(now, {request.announcement, {}, admission_number});
+  if (reply.result == LeaseResult::kGranted) reply.result = catalog_.get_streams().at(key.stream).local_refusal;
   if (reply.result == LeaseResult::kNumberConflict)
     reply.conflicting_name = catalog_.get_streams().at(key.stream).certificate.name;
   server_.get_output().send_handshake_reply(now, datagram.source, encode_message(reply, key, buffer));
@@ -93,16 +95,18 @@ void CatalogExchange::receive_request(TimePoint now, const Datagram& datagram, c
 void CatalogExchange::receive_message(TimePoint now, const Endpoint& source, const CatalogMessage& message) {
   if (message.recipient_tag != 0 && !is_same_pool(message.recipient_tag, config_.pool_tag)) return;
   const Contact sender{source, message.sender_tag};
-  if (message.kind == Kind::kFirstSummary) {
-    std::erase_if(contacts_, [&](const Contact& contact) { return contact.endpoint == source; });
-    if (contacts_.size() == kMaxContactCount) contacts_.pop_front();
-    contacts_.push_back(sender);
-  } else if (!verify_cookie(now, source, message.echoed_cookie)) {
-    return;
-  } else if (message.kind == Kind::kLease) {
+  if (message.kind != Kind::kFirstSummary && !verify_cookie(now, source, message.echoed_cookie)) return;
+  if (message.kind == Kind::kLease) {
     add_lease(now, message.lease);
     return;
-  } else {
+  }
+  answer_summary(now, sender, message);
+  contacts_.add_sender(now, sender);
+  for (const Contact& contact : message.contacts) contacts_.add_referral(now, contact);
+}
+
+void CatalogExchange::answer_summary(TimePoint now, const Contact& sender, const CatalogMessage& message) {
+  if (message.kind != Kind::kFirstSummary) {
     for (const auto& [number, stream] : catalog_.get_streams()) {
       if (std::ranges::count(message.digests, stream.compute_digest(now)) > 0) continue;
       for (const Lease& lease : stream.list_leases(now))
@@ -110,7 +114,9 @@ void CatalogExchange::receive_message(TimePoint now, const Endpoint& source, con
     }
   }
   std::vector<std::uint32_t> digests = list_digests(now);
-  if (message.kind == Kind::kFinalSummary || digests == message.digests) return;
+  const bool needs_contacts =
+      message.kind == Kind::kFirstSummary && message.contacts.size() < CatalogMessage::kMaxContactCount;
+  if (message.kind == Kind::kFinalSummary || (digests == message.digests && !needs_contacts)) return;
   send_message(now, sender,
                {.kind = message.kind == Kind::kFirstSummary ? Kind::kSecondSummary : Kind::kFinalSummary,
                 .echoed_cookie = message.cookie,
@@ -128,7 +134,7 @@ LeaseResult CatalogExchange::add_lease(TimePoint now, const Lease& lease) {
 
 LeaseResult CatalogExchange::check_certificate(TimePoint now, const StreamCertificate& certificate) const {
   const auto& revoked_ids = server_.get_host_state().denials.revoked_token_ids;
-  if (revoked_ids && revoked_ids->has_token_id(certificate.id)) return LeaseResult::kRevokedKey;
+  if (revoked_ids && revoked_ids->has_token_id(certificate.id, certificate.name)) return LeaseResult::kRevokedKey;
   const bool has_expired = certificate.expiry_unix_s != 0 && certificate.expiry_unix_s <= read_unix_ms(now) / 1000;
   return has_expired ? LeaseResult::kExpiredKey : LeaseResult::kGranted;
 }
@@ -154,6 +160,7 @@ bool CatalogExchange::verify_cookie(TimePoint now, const Endpoint& peer, std::ui
 void CatalogExchange::send_message(TimePoint now, const Contact& recipient, CatalogMessage message) {
   message.cookie = create_cookie(now, recipient.endpoint);
   message.sender_tag = config_.pool_tag;
+  if (message.kind != Kind::kLease) message.contacts = contacts_.list_senders(CatalogMessage::kMaxContactCount);
   message.recipient_tag = recipient.pool_tag;
   MessageBuffer buffer;
   server_.send_message(now, recipient.endpoint, encode_message(message, control_key_, buffer));

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "common/random.h"
 #include "protocol/node.h"
 #include "seeder/catalog.h"
+#include "seeder/contact_list.h"
 #include "serve/server.h"
 
 namespace braidcast {
@@ -29,17 +30,14 @@ class CatalogExchange {
   void update_catalog(TimePoint now, std::span<const MemberRecord> members, std::span<const Endpoint> peers);
 
   [[nodiscard]] Catalog& get_catalog() { return catalog_; }
-  // The seeders that have lately begun a comparison. Without a stream, a bootstrap peer knows no others.
+  [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
+  // The seeders that have sent the latest summaries.
   [[nodiscard]] std::vector<Endpoint> list_contacts() const;
 
  private:
-  struct Contact {
-    Endpoint endpoint;
-    PoolTag pool_tag = 0;
-  };
-
   void receive_request(TimePoint now, const Datagram& datagram, const LeaseRequest& request);
   void receive_message(TimePoint now, const Endpoint& source, const CatalogMessage& message);
+  void answer_summary(TimePoint now, const Contact& sender, const CatalogMessage& message);
   LeaseResult add_lease(TimePoint now, const Lease& lease);
   // Returns kGranted unless `certificate` has expired or is revoked.
   [[nodiscard]] LeaseResult check_certificate(TimePoint now, const StreamCertificate& certificate) const;
@@ -55,7 +53,7 @@ class CatalogExchange {
   MacKey cookie_key_;
   Random random_;
   Catalog catalog_;
-  std::deque<Contact> contacts_;  // The latest is last.
+  ContactList contacts_;
   std::uint64_t sent_change_count_ = 0;
   TimePoint comparison_time_ = kDistantPast;
   TimePoint peer_comparison_time_ = kDistantPast;

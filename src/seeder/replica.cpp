@@ -17,6 +17,8 @@ constexpr Duration kClockLifetime = 1s;
 constexpr Duration kRegistrationTimeout = 3s;
 // A takeover has completed by then, so that viewers cannot keep the sides of a split network from publishing.
 constexpr Duration kMinReportedEpochAge = 2s;
+// Several groups of pictures, so that the rate is known.
+constexpr Duration kNewStreamDuration = 10s;
 
 }  // namespace
 
@@ -52,7 +54,15 @@ ReplicaStatistics Replica::get_statistics(TimePoint now) const {
           .epoch = position_.epoch,
           .stored_segment_count = store_.get_stored_count(),
           .member_count = static_cast<int>(members_.get_members()->size()),
-          .peer_count = selector_.get_peer_count()};
+          .peer_count = selector_.get_peer_count(),
+          .stream = get_stream(),
+          .is_live = content_->has_open_stream,
+          .commit_age = now - std::min(commit_time_, now),
+          .viewer_count = audience_.count_viewers(
+              position_.newest_commit ? position_.newest_commit->descriptor.target_duration : kDefaultSegmentDuration),
+          .reported_counts = reported_counts_,
+          .media_rate = store_.get_window().get_media_rate(),
+          .exceeds_admitted_rate = load_.exceeds_admitted_rate()};
 }
 
 bool Replica::receive_datagram(TimePoint now, const Datagram& datagram) {
@@ -114,6 +124,44 @@ void Replica::set_upload_rate(DataRate upload_rate, std::size_t replica_count) {
   monitor_.set_upload_cap(upload_rate / static_cast<double>(replica_count));
 }
 
+const StreamLoad& Replica::measure_load(TimePoint now, bool has_spare_capacity) {
+  const SegmentWindow& window = store_.get_window();
+  // The size does not depend on the durations that the publisher states.
+  load_.rate = window.compute_size() / kRetentionDuration;
+  if (load_.rate == DataRate{}) {
+    load_start_time_ = kNever;
+    return load_ = {.stream = get_stream()};
+  }
+  if (!position_.has_stream_ended()) load_.rate = std::max(load_.rate, window.get_media_rate());
+  load_start_time_ = std::min(load_start_time_, now);
+  load_.is_new = now - load_start_time_ < kNewStreamDuration;
+  const Commit* commit = window.get_newest_commit();
+  load_.is_new_to_pool = load_.is_new && commit != nullptr && commit->descriptor.position < kNewStreamDuration;
+  spare_start_time_ = load_.exceeds_admitted_rate() && has_spare_capacity ? std::min(spare_start_time_, now) : kNever;
+  if (load_.is_new || spare_start_time_ < now - kRetentionDuration)
+    load_.admitted_rate = std::max(load_.admitted_rate, load_.rate);
+
+  // A takeover lowers the count only briefly.
+  const HeartbeatReply* reply = publisher_client_.get_active_publisher_reply(now);
+  if (reply != nullptr &&
+      (load_.is_new || reply->fed_count >= fed_count_ || now - fed_count_time_ > kRetentionDuration)) {
+    fed_count_ = reply->fed_count;
+    fed_count_time_ = now;
+  }
+  const auto member_count = static_cast<double>(members_.get_members()->size());
+  const bool needs_copies = fed_count_ > 0 && fed_count_ < member_count && !position_.has_stream_ended();
+  load_.copy_ratio = needs_copies ? 1 - fed_count_ / member_count : 0;
+  return load_;
+}
+
+void Replica::measure_audience(TimePoint now, const ServerStatistics& server) {
+  reported_counts_ = {};
+  for (const auto& [stream, counts] : server.reported_counts) {
+    if (stream == get_stream()) reported_counts_ += counts;
+  }
+  audience_.add_sample(now, reported_counts_.played_count + reported_counts_.skipped_count);
+}
+
 void Replica::StreamOutput::emit_event(Event event) {
   const std::string name(key_.get_stream_name());
   const auto add_name = [&](const std::string& text) {
@@ -144,6 +192,7 @@ void Replica::handle_part(TimePoint now, const PartPointer& part) {
 }
 
 void Replica::handle_commit(TimePoint now, const Commit& commit) {
+  if (commit.descriptor.segment > position_.get_newest_commit_segment()) commit_time_ = now;
   position_.observe_commit(commit);
   clock_.add_commit(now, commit);
   final_commits_.add_commit(commit);
@@ -151,6 +200,8 @@ void Replica::handle_commit(TimePoint now, const Commit& commit) {
   // The word of peers alone must not evict a segment early.
   const bool has_own_reading = publisher_client_.get_clock().get_offset(now, epoch).has_value();
   store_.add_commit(now, commit, has_own_reading ? get_clock_offset(now, epoch) : std::nullopt);
+  // Viewers react to this commit, which is sooner than the next measurement.
+  if (!load_.is_new) load_.rate = std::max(load_.rate, store_.get_window().get_media_rate());
   has_changes_ = true;
 }
 
@@ -301,21 +352,24 @@ bool Replica::update_content(TimePoint now) {
       active_publisher_reply != nullptr ? active_publisher_reply->corruption_flags : CorruptionFlags{};
   if (now < clock_expiry_time_ && content_->corruption_flags == corruption_flags &&
       content_->clock_epoch == clock_epoch && content_->window.shares_all_entries(store_.get_window()) &&
-      content_->members == members_.get_members() && content_->is_accepting == is_accepting_) {
+      content_->members == members_.get_members() && content_->is_accepting == is_accepting_ &&
+      content_->exceeds_admitted_rate == load_.exceeds_admitted_rate()) {
     return false;
   }
   clock_expiry_time_ = now + kClockLifetime;
   const Duration drift = scale_duration(kClockLifetime + kSeederUpdateInterval, StreamClockBound::kMaxDrift);
   const bool has_open_stream = position_.newest_commit && !position_.newest_commit->flags.is_end_of_stream;
-  content_ = std::make_shared<const ServerContent>(ServerContent{.stream = get_stream(),
-                                                                 .window = store_.get_window(),
-                                                                 .members = members_.get_members(),
-                                                                 .clock_epoch = clock_epoch,
-                                                                 .clock_offset = offset.value_or(Duration{}) + drift,
-                                                                 .is_accepting = is_accepting_,
-                                                                 .corruption_flags = corruption_flags,
-                                                                 .has_open_stream = has_open_stream,
-                                                                 .key = key_});
+  content_ =
+      std::make_shared<const ServerContent>(ServerContent{.stream = get_stream(),
+                                                          .window = store_.get_window(),
+                                                          .members = members_.get_members(),
+                                                          .clock_epoch = clock_epoch,
+                                                          .clock_offset = offset.value_or(Duration{}) + drift,
+                                                          .is_accepting = is_accepting_,
+                                                          .corruption_flags = corruption_flags,
+                                                          .has_open_stream = has_open_stream,
+                                                          .key = key_,
+                                                          .exceeds_admitted_rate = load_.exceeds_admitted_rate()});
   return true;
 }
 

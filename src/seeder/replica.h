@@ -4,8 +4,10 @@
 #include <vector>
 
 #include "replicate/replicator.h"
+#include "seeder/audience_meter.h"
 #include "seeder/final_commits.h"
 #include "seeder/publisher_client.h"
+#include "seeder/stream_budget.h"
 #include "serve/server.h"
 #include "serve/uplink_prober.h"
 
@@ -39,6 +41,13 @@ struct ReplicaStatistics {
   int stored_segment_count = 0;
   int member_count = 0;
   int peer_count = 0;  // The seeders that it fetches from.
+  StreamNumber stream = kDefaultStream;
+  bool is_live = false;     // It has started and not ended.
+  Duration commit_age{};    // Since it learned of the newest segment.
+  double viewer_count = 0;  // This seeder's share.
+  ReportedCounts reported_counts;
+  DataRate media_rate;
+  bool exceeds_admitted_rate = false;
 };
 
 // A seeder's copy of one stream. It registers with the stream's publishers, replicates the window from them or from
@@ -70,6 +79,10 @@ class Replica : private FetchObserver {
   void begin_drain(TimePoint now);
   // The seeder can send `upload_rate`, and its replicas divide the budgets for control messages.
   void set_upload_rate(DataRate upload_rate, std::size_t replica_count);
+  // Call it periodically. A higher rate is admitted once the seeder has had `has_spare_capacity` for a whole window.
+  const StreamLoad& measure_load(TimePoint now, bool has_spare_capacity);
+  // Call it every second. `server` covers all threads.
+  void measure_audience(TimePoint now, const ServerStatistics& server);
 
   [[nodiscard]] StreamNumber get_stream() const { return content_->stream; }
   [[nodiscard]] ReplicaStatistics get_statistics(TimePoint now) const;
@@ -126,6 +139,14 @@ class Replica : private FetchObserver {
   Replicator replicator_{position_, store_, members_, monitor_, selector_, fetcher_};
   std::shared_ptr<const ServerContent> content_;
 
+  AudienceMeter audience_;
+  ReportedCounts reported_counts_;
+  TimePoint commit_time_ = kNever;  // When the newest commit arrived.
+  StreamLoad load_{.stream = key_->stream};
+  TimePoint load_start_time_ = kNever;   // When it first had media.
+  TimePoint spare_start_time_ = kNever;  // Since when the seeder has had room for an excess of the rate.
+  int fed_count_ = 0;
+  TimePoint fed_count_time_ = kDistantPast;
   TimePoint next_update_time_ = kDistantPast;
   TimePoint clock_expiry_time_ = kDistantPast;  // Of the offset in `content_`.
   TimePoint resume_time_{};                     // When the replica started, or last continued after a pause.

@@ -55,7 +55,10 @@ SeederStatistics Seeder::get_statistics() const {
   statistics.is_draining = drain_end_time_ != kNever;
   statistics.key_fingerprint = compute_key_fingerprint(config_.key.publisher_public_key);
   statistics.revoked_token_count = server_.get_host_state().denials.revoked_token_count;
-  statistics.server = server_.get_statistics();
+  statistics.server = sum_statistics_();
+  for (const auto& [number, stream] : catalog_exchange_.get_catalog().get_streams()) {
+    if (stream.local_refusal != LeaseResult::kGranted) statistics.refused_streams.push_back(stream.certificate.name);
+  }
   return statistics;
 }
 
@@ -112,6 +115,8 @@ void Seeder::receive_host_message(TimePoint now, const Datagram& datagram) {
     viewer_counter_.receive_report(now, datagram.source, *report);
   } else if (has_message_type(datagram.payload, ControlType::kAccessQuery)) {
     receive_access_query(now, datagram);
+  } else if (has_message_type(datagram.payload, ControlType::kSurveyQuery)) {
+    receive_survey_query(now, datagram);
   } else if (revocations_.receive_datagram(now, datagram) && revocations_.is_current()) {
     for (const auto& replica : replicas_.get_replicas()) {
       if (replica->get_content()->is_accepting) continue;
@@ -236,7 +241,8 @@ void Seeder::publish_host_state(TimePoint now) {
                         .denials = {log.get_token_ids(), log.get_token_count(), viewer_counter_.get_excess_viewers()},
                         .site = config_.site,
                         .pool_tag = config_.pool_tag,
-                        .neighbors = neighbors_};
+                        .neighbors = neighbors_,
+                        .replica_rate = replica_rate_};
   if (state == server_.get_host_state()) return;
   for (ContentSink* sink : sinks_) sink->set_host_state(now, state);
 }

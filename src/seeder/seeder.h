@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "protocol/keys.h"
@@ -26,6 +27,7 @@ struct SeederConfig {
   SiteId site = kDefaultSite;
   PoolTag pool_tag = 0;         // For a driver that knows the host names. With 0, it derives from the endpoints.
   std::vector<Endpoint> peers;  // From which it learns of the named streams. It may be among them.
+  std::optional<DataSize> memory_size;        // What the process may use. Unlimited if unset.
   std::optional<WebSocketUrl> websocket_url;  // At which its driver accepts viewers.
 };
 
@@ -36,6 +38,7 @@ struct SeederStatistics : ReplicaStatistics {
   std::size_t revoked_token_count = 0;
   ServerStatistics server;
   std::vector<ReplicaStatistics> streams;
+  std::vector<std::string> refused_streams;  // Those of the catalog that it cannot carry.
 };
 
 // Hosts one Replica for each stream, and has what they share: the server with its upload cap and CPU estimate, the
@@ -48,6 +51,10 @@ class Seeder : public Node {
   [[nodiscard]] Server& get_server() { return server_; }
   // For a driver that serves the same content from more threads. Call it before any input.
   void add_content_sink(ContentSink& sink) { sinks_.push_back(&sink); }
+  // For the same driver: `sum_statistics` covers all threads.
+  void set_statistics_source(std::function<ServerStatistics()> sum_statistics) {
+    sum_statistics_ = std::move(sum_statistics);
+  }
   // For a driver that learns of changed addresses.
   void set_advertised_endpoint(const Endpoint& endpoint);
   void set_publishers(TimePoint now, const std::vector<Endpoint>& publishers);
@@ -79,14 +86,16 @@ class Seeder : public Node {
 
   void receive_host_message(TimePoint now, const Datagram& datagram);
   void receive_access_query(TimePoint now, const Datagram& datagram);
+  void receive_survey_query(TimePoint now, const Datagram& datagram);  // In seeder_survey.cpp.
   void advance_time(TimePoint now);
-  // These four are in seeder_streams.cpp.
+  // These five are in seeder_streams.cpp.
   Replica& add_replica(const SeederKey& key, const std::vector<Endpoint>& publishers);
   // The part of the process's storage that belongs to the stream of `key`.
   FinalCommitStorage make_final_commit_storage(const SeederKey& key);
   // Starts and stops replicas until they match the catalog.
   void apply_catalog(TimePoint now);
   void update_catalog(TimePoint now);
+  void refuse_excess_streams(TimePoint now, const ServerStatistics& server);
 
   void update_upload_rates();
   void update_neighbors(TimePoint now);
@@ -106,6 +115,7 @@ class Seeder : public Node {
   MessageKey control_key_;
   Server server_;
   std::vector<ContentSink*> sinks_{&server_};
+  std::function<ServerStatistics()> sum_statistics_ = [this] { return server_.get_statistics(); };
   UplinkProber prober_;
   RevocationExchange revocations_;
   ViewerCounter viewer_counter_{control_key_, capped_output_, config_.unix_time_offset};
@@ -117,8 +127,11 @@ class Seeder : public Node {
   std::shared_ptr<const std::vector<MemberRecord>> neighbors_ = std::make_shared<std::vector<MemberRecord>>();
   Endpoint own_endpoint_;  // Among them.
 
+  DataRate replica_rate_;  // As in HostState.
+
   TimePoint now_ = kDistantPast;
   TimePoint next_update_time_ = kDistantPast;
+  std::int64_t measurement_unix_s_ = 0;
   TimePoint drain_end_time_ = kNever;
   bool is_finished_ = false;
 };

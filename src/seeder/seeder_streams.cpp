@@ -9,6 +9,7 @@ namespace braidcast {
 namespace {
 
 constexpr std::ptrdiff_t kMaxSavedCommitCount = 1024;  // Of all streams.
+constexpr double kMaxSpareUtilization = 0.8;
 
 }  // namespace
 
@@ -53,8 +54,11 @@ void Seeder::apply_catalog(TimePoint now) {
   for (const auto& replica : replicas_.get_replicas()) {
     const SeederKey& key = replica->get_key();
     const auto entry = catalog.get_streams().find(key.stream);
-    if (!key.certificate || (entry != catalog.get_streams().end() && entry->second.certificate == key.certificate))
+    if (!key.certificate) continue;
+    if (entry != catalog.get_streams().end() && entry->second.certificate == key.certificate) {
+      if (entry->second.local_refusal != LeaseResult::kGranted) ended_streams.push_back(key.stream);
       continue;
+    }
     ended_streams.push_back(key.stream);
     output_.emit_event(
         LogEvent{LogEvent::Level::kInfo, fmt::format("stream {}: removed from the catalog", key.get_stream_name())});
@@ -71,7 +75,7 @@ void Seeder::apply_catalog(TimePoint now) {
     if (Replica* replica = replicas_.find_replica(number)) {
       replica->get_publisher_client().set_publishers(now, publishers);
       replicas_.update_timeout(*replica);
-    } else if (drain_end_time_ == kNever) {
+    } else if (drain_end_time_ == kNever && stream.local_refusal == LeaseResult::kGranted) {
       Replica& new_replica = add_replica(derive_stream_seeder_key(config_.key, stream.certificate), publishers);
       new_replica.restart_catch_up(now);
       publish_content(now, new_replica);
@@ -89,6 +93,37 @@ void Seeder::update_catalog(TimePoint now) {
   const bool has_running_stream = find_registered_replica(now) != nullptr;
   catalog_exchange_.update_catalog(now, has_running_stream ? *neighbors_ : std::span<const MemberRecord>{},
                                    config_.peers);
+  apply_catalog(now);
+  // Seeders that measure at the same Unix times reach the same decisions, and count each report once.
+  const std::int64_t unix_time_s = (now.time_since_epoch() + server_.get_unix_time_offset()) / 1s;
+  if (std::exchange(measurement_unix_s_, unix_time_s) == unix_time_s) return;
+  const ServerStatistics server = sum_statistics_();
+  for (const auto& replica : replicas_.get_replicas()) replica->measure_audience(now, server);
+  refuse_excess_streams(now, server);
+}
+
+void Seeder::refuse_excess_streams(TimePoint now, const ServerStatistics& server) {
+  Catalog& catalog = catalog_exchange_.get_catalog();
+  const bool has_spare_capacity = server.committed_rate < server.usable_capacity * kMaxSpareUtilization &&
+                                  server.cpu_utilization < kMaxSpareUtilization;
+  std::vector<StreamLoad> loads;
+  replica_rate_ = {};
+  for (const auto& replica : replicas_.get_replicas()) {
+    StreamLoad& load = loads.emplace_back(replica->measure_load(now, has_spare_capacity));
+    if (load.stream != kDefaultStream) load.admission_number = catalog.get_streams().at(load.stream).admission_number;
+    if (loads.size() > 1) replica_rate_ += load.rate;
+  }
+  StreamBudget budget{config_.memory_size, neighbors_->empty() ? config_.upload_cap : DataRate{}};
+  for (const MemberRecord& member : *neighbors_)
+    budget.mean_upload_cap += member.upload_cap / static_cast<double>(neighbors_->size());
+  while (const std::optional<StreamRefusal> refusal = select_refused_stream(loads, budget)) {
+    catalog.refuse_stream(now, refusal->stream, refusal->reason);
+    output_.emit_event(
+        LogEvent{LogEvent::Level::kWarning,
+                 fmt::format("stream {}: refused: {}", catalog.get_streams().at(refusal->stream).certificate.name,
+                             describe_refusal(LeaseReply{.result = refusal->reason}))});
+    std::erase_if(loads, [&](const StreamLoad& load) { return load.stream == refusal->stream; });
+  }
   apply_catalog(now);
 }
 

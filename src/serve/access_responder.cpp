@@ -5,23 +5,25 @@
 namespace braidcast {
 namespace {
 
-AccessResult check_claims(const Claims& claims, const RevocationLog& revocations, std::uint64_t unix_time_s) {
-  if (revocations.has_token_ids({&claims.token_id, 1})) return AccessResult::kRevokedToken;
-  const bool has_expired = claims.expiry_unix_s != 0 && claims.expiry_unix_s <= unix_time_s;
-  return has_expired ? AccessResult::kExpiredToken : AccessResult::kGranted;
-}
-
 AccessResult check_credential(const AccessQuery& query, const SeederKey& key, const RevocationLog& revocations,
                               std::uint64_t unix_time_s) {
   const auto& [claims, expiry_unix_s, proof] = query.credential;
   const CdnCredential expected = derive_cdn_credential(derive_credential(key, claims), expiry_unix_s);
   if (sodium_memcmp(proof.data(), expected.proof.data(), proof.size()) != 0) return AccessResult::kInvalidCredential;
   if (!claims.covers_stream(query.stream_name)) return AccessResult::kStreamNotInToken;
-  const AccessResult result = check_claims(claims, revocations, unix_time_s);
+  const AccessResult result = check_claims(claims, query.stream_name, revocations, unix_time_s);
   return result == AccessResult::kGranted && expiry_unix_s <= unix_time_s ? AccessResult::kExpiredCredential : result;
 }
 
 }  // namespace
+
+AccessResult check_claims(const Claims& claims, std::string_view stream_name, const RevocationLog& revocations,
+                          std::uint64_t unix_time_s) {
+  const auto revoked_ids = revocations.get_token_ids();
+  if (revoked_ids && revoked_ids->has_token_id(claims.token_id, stream_name)) return AccessResult::kRevokedToken;
+  const bool has_expired = claims.expiry_unix_s != 0 && claims.expiry_unix_s <= unix_time_s;
+  return has_expired ? AccessResult::kExpiredToken : AccessResult::kGranted;
+}
 
 ByteView answer_access_query(ByteView payload, const SeederKey& key, const RevocationLog& revocations,
                              Duration unix_time, MessageBuffer& buffer) {
@@ -30,7 +32,7 @@ ByteView answer_access_query(ByteView payload, const SeederKey& key, const Revoc
   const auto unix_time_s = static_cast<std::uint64_t>(unix_time / 1s);
   const MessageKey message_key = derive_access_key(derive_credential(key, query->origin_claims));
   if (!verify_mac(payload, message_key) ||
-      check_claims(query->origin_claims, revocations, unix_time_s) != AccessResult::kGranted) {
+      check_claims(query->origin_claims, query->stream_name, revocations, unix_time_s) != AccessResult::kGranted) {
     return {};
   }
   return encode_message(AccessAnswer{query->nonce, check_credential(*query, key, revocations, unix_time_s)},

@@ -101,6 +101,8 @@ ServerStatistics BudgetPool::sum_statistics() const {
     total.timed_out_viewer_count += part.timed_out_viewer_count;
     total.shed_viewer_count += part.shed_viewer_count;
     total.available_rate += part.available_rate;
+    total.unreserved_rate += part.unreserved_rate;
+    total.reported_counts.insert(total.reported_counts.end(), part.reported_counts.begin(), part.reported_counts.end());
     total.viewer_hello_count += part.viewer_hello_count;
     total.refused_hello_count += part.refused_hello_count;
     total.refused_retry_count += part.refused_retry_count;

@@ -58,6 +58,7 @@ bool CpuEstimator::update_estimate(TimePoint now, const ThreadTimes& times, Data
   samples_.front() = {running_fraction, std::min(1 - idle_fraction, running_fraction * (1 + kMaxWaitRatio)),
                       idle_fraction,    send_rate,
                       committed_rate,   std::exchange(setup_size_, {}) / interval};
+  samples_.front().fixed_rate = fixed_rate_;
   samples_.front().core_busy_fraction =
       to_seconds(times.all_cores_busy - start_times.all_cores_busy) / to_seconds(interval);
   samples_.front().run_queue_fraction =
@@ -91,21 +92,22 @@ void CpuEstimator::update_capacity() {
   // A thread gets at least what it has just used, so the end of a competitor shows at once.
   const double core_share = std::max(mean.running_fraction * (1 - kBaseUtilization) / (utilization_ - kBaseUtilization),
                                      compute_mean(kRecentSampleCount).running_fraction);
+  const DataRate other_rate = mean.setup_rate + mean.fixed_rate;
   if (unsaturated_count_ == kSampleCount) {
-    const DataRate rate = (std::max(mean.send_rate, mean.committed_rate) + mean.setup_rate) / mean.running_fraction;
+    const DataRate rate = (std::max(mean.send_rate, mean.committed_rate) + other_rate) / mean.running_fraction;
     // While the stream pauses, grants cost nothing, which must not raise the estimate.
     const bool uses_grants = mean.committed_rate > DataRate{} && mean.send_rate >= mean.committed_rate * kMinGrantUsage;
     has_used_grants_ = has_used_grants_ || uses_grants;
     rate_per_core_ = has_used_grants_ && !uses_grants
-                         ? std::clamp(rate_per_core_, (mean.send_rate + mean.setup_rate) / mean.running_fraction, rate)
+                         ? std::clamp(rate_per_core_, (mean.send_rate + other_rate) / mean.running_fraction, rate)
                          : rate;
   } else {
     // The polls and repeated requests of a saturation end with it, so only a lasting one lowers the rate.
     const bool is_unexplained = is_overloaded() && demand_ <= rate_per_core_ * core_share;
     rate_per_core_ = std::max(rate_per_core_ * (is_unexplained ? kOverloadDecay : kSaturationDecay),
-                              (mean.send_rate + mean.setup_rate) / mean.running_fraction);
+                              (mean.send_rate + other_rate) / mean.running_fraction);
   }
-  capacity_ = std::max(rate_per_core_, kMinRatePerCore) * core_share;
+  capacity_ = std::max(rate_per_core_ * core_share - mean.fixed_rate, kMinRatePerCore * core_share);
 }
 
 void CpuEstimator::update_core_utilization() {
@@ -163,6 +165,7 @@ CpuEstimator::Sample CpuEstimator::compute_mean(int sample_count) const {
     mean.core_busy_fraction += sample.core_busy_fraction / sample_count;
     mean.run_queue_fraction += sample.run_queue_fraction / sample_count;
     mean.setup_rate += sample.setup_rate / static_cast<double>(sample_count);
+    mean.fixed_rate += sample.fixed_rate / static_cast<double>(sample_count);
     mean.send_rate += sample.send_rate / static_cast<double>(sample_count);
     mean.committed_rate += sample.committed_rate / static_cast<double>(sample_count);
   }

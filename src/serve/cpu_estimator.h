@@ -22,6 +22,8 @@ class CpuEstimator {
   void add_delay(Duration delay) { max_delay_ = std::max(max_delay_, delay); }
   // Records work that does not recur, as the media that would take as long to send.
   void add_setup_work(DataSize size) { setup_size_ += size; }
+  // Sets the work that does not grow with the audience, as the rate of media that would take as long to send.
+  void set_fixed_work(DataRate rate) { fixed_rate_ = rate; }
   // `sent_size` is cumulative. Returns true if an interval ended, which may change the results.
   bool update_estimate(TimePoint now, const ThreadTimes& times, DataSize sent_size, DataRate committed_rate);
 
@@ -64,6 +66,7 @@ class CpuEstimator {
     DataRate setup_rate;
     double core_busy_fraction = 0;
     double run_queue_fraction = 0;  // 1 if ThreadTimes::run_queue_delay is unset.
+    DataRate fixed_rate;
   };
 
   void update_capacity();
@@ -76,6 +79,7 @@ class CpuEstimator {
   ThreadTimes start_times_;
   DataSize start_size_;
   DataSize setup_size_;
+  DataRate fixed_rate_;
   Duration max_delay_{};
   std::array<Sample, kSampleCount> samples_{};  // Newest first.
   int saturated_count_ = 0;                     // Of the newest samples.

@@ -134,7 +134,7 @@ void RevocationExchange::receive_summary(TimePoint now, const Endpoint& peer, co
 // The submitter may reach only this server, so a peer gets the submission too, and answers through this server.
 void RevocationExchange::receive_submission(TimePoint now, const Endpoint& source, RevocationMessage message) {
   // A list that has grown is cut into other revocations, which must not fill the log.
-  if (!log_.has_token_ids(message.revocation.token_ids) && !add_revocation(message, kMaxRevocationCount)) return;
+  if (!log_.has_token_ids(message.revocation) && !add_revocation(message, kMaxRevocationCount)) return;
   if (storage_ != nullptr && confirmations_.size() < kMaxConfirmationCount) {
     confirmations_.push_back({storage_->request_sync(),
                               source,

@@ -7,6 +7,12 @@ namespace {
 
 constexpr int kTopLevelShift = HashRange::kHashBitCount - HashRange::kLevelBitCount;
 
+// Without scopes, the hash of the empty prefix.
+std::span<const StreamNumber> list_scopes(const Revocation& revocation) {
+  const ScopeHashes& scopes = revocation.certificate.scopes;
+  return scopes.count > 0 ? scopes.get_hashes() : std::span(&kDefaultStream, 1);
+}
+
 }  // namespace
 
 RevocationLog::RevocationLog(const PublicKey& publisher_public_key, RevocationStorage* storage)
@@ -45,9 +51,11 @@ std::vector<std::uint64_t> RevocationLog::list_hashes(const HashRange& range, st
   return hashes;
 }
 
-bool RevocationLog::has_token_ids(std::span<const std::uint64_t> token_ids) const {
-  return token_ids_ &&
-         std::ranges::all_of(token_ids, [this](std::uint64_t id) { return token_ids_->has_token_id(id); });
+bool RevocationLog::has_token_ids(const Revocation& revocation) const {
+  return token_ids_ && std::ranges::all_of(list_scopes(revocation), [&](StreamNumber scope) {
+           return std::ranges::all_of(revocation.token_ids,
+                                      [&](std::uint64_t id) { return token_ids_->has_token_id_in_scope(id, scope); });
+         });
 }
 
 void RevocationLog::insert_revocation(const RevocationPointer& revocation) {
@@ -56,7 +64,10 @@ void RevocationLog::insert_revocation(const RevocationPointer& revocation) {
   summary_ = {summary_.count + 1, summary_.hash_sum + hash};
   top_level_sums_[hash >> kTopLevelShift] += hash;
   if (!token_ids_) token_ids_ = std::make_shared<TokenIdSet>();
-  for (const std::uint64_t token_id : revocation->token_ids) token_count_ += token_ids_->add_token_id(token_id) ? 1 : 0;
+  for (const StreamNumber scope : list_scopes(*revocation)) {
+    for (const std::uint64_t token_id : revocation->token_ids)
+      token_count_ += token_ids_->add_token_id(token_id, scope) ? 1 : 0;
+  }
 }
 
 }  // namespace braidcast

@@ -46,7 +46,8 @@ class RevocationLog {
   // Returns the first `max_count` hashes in `range`.
   [[nodiscard]] std::vector<std::uint64_t> list_hashes(const HashRange& range, std::size_t max_count) const;
 
-  [[nodiscard]] bool has_token_ids(std::span<const std::uint64_t> token_ids) const;
+  // Whether `revocation` would add nothing.
+  [[nodiscard]] bool has_token_ids(const Revocation& revocation) const;
   // Null while it is empty.
   [[nodiscard]] std::shared_ptr<const TokenIdSet> get_token_ids() const { return token_ids_; }
   [[nodiscard]] std::size_t get_token_count() const { return token_count_; }

@@ -21,6 +21,7 @@ void SegmentWindow::add_part(PartPointer part) {
   if (entry.parts.size() <= header.part_index) entry.parts.resize(header.part_index + 1);
   entry.parts[header.part_index] = std::move(part);
   entry.part_mask |= std::uint64_t{1} << header.part_index;
+  entry.packet_count += header.packet_count;
   entry.last_part_sequence = ++added_part_count_;
   if (header.is_last_part) entry.part_count = header.part_index + 1;
 }
@@ -91,6 +92,12 @@ const Commit* SegmentWindow::get_newest_commit() const {
     if (entry->commit) return &*entry->commit;
   }
   return nullptr;
+}
+
+DataSize SegmentWindow::compute_size() const {
+  std::int64_t packet_count = 0;
+  for (const auto& [segment, entry] : slots_) packet_count += entry->packet_count;
+  return DataSize{packet_count * std::int64_t{kPacketSize}};
 }
 
 Edge SegmentWindow::get_edge() const {

@@ -29,6 +29,9 @@ class SegmentWindow {
   // Those periods include one from each keyframe, so a stop within a group of pictures does not lower it.
   [[nodiscard]] DataRate get_media_rate() const { return media_rate_; }
 
+  // Of all packets.
+  [[nodiscard]] DataSize compute_size() const;
+
   // True for a copy, until either is modified.
   [[nodiscard]] bool shares_all_entries(const SegmentWindow& other) const { return slots_ == other.slots_; }
 
@@ -37,6 +40,7 @@ class SegmentWindow {
     std::vector<PartPointer> parts;  // By index; null where missing.
     std::uint64_t part_mask = 0;
     int part_count = 0;
+    int packet_count = 0;                  // Of `parts`.
     std::uint64_t last_part_sequence = 0;  // `added_part_count_` when its latest part was added.
     std::optional<Commit> commit;
 

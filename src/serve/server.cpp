@@ -103,9 +103,10 @@ void Server::set_unix_time_offset(TimePoint now, Duration offset) {
 void Server::prefetch_connections(std::span<const Datagram> datagrams) const {
   absl::InlinedVector<ConnectionId, kPrefetchBatchSize> ids;
   for (const Datagram& datagram : datagrams) {
-    WireReader reader(datagram.payload);
-    if (static_cast<MessageType>(reader.read_u8()) == MessageType::kRequest)
-      connection_indexes_.prefetch(ids.emplace_back(reader.read_u64()));
+    if (!has_message_type(datagram.payload, MessageType::kRequest) || datagram.payload.size() < kMessageHeaderSize)
+      continue;
+    WireReader reader(datagram.payload.subspan(kMessageHeaderSize));
+    connection_indexes_.prefetch(ids.emplace_back(reader.read_u64()));
   }
   absl::InlinedVector<IndexedHeap::Entry, kPrefetchBatchSize> entries;
   for (const ConnectionId id : ids) {
@@ -186,8 +187,10 @@ ServerStatistics Server::get_statistics() const {
   statistics.usable_capacity = ledger_.get_capacity();
   statistics.cpu_utilization = cpu_.get_thread_utilization();
   statistics.core_utilization = cpu_.get_utilization();
+  statistics.reported_counts = streams_.list_reported_counts();
+  statistics.unreserved_rate = ledger_.get_available_rate(Claims::Role::kViewer, false);
   if (can_open_connection({}) && streams_.has_accepting_stream() && !host_state_.is_draining)
-    statistics.available_rate = ledger_.get_available_rate(Claims::Role::kViewer, false);
+    statistics.available_rate = statistics.unreserved_rate;
   if (const auto index = shedding_order_.find_first_connection()) {
     const std::uint64_t token_id = connections_[*index].session.token_id;
     const int connection_count = shedding_order_.count_connections(token_id);
@@ -263,7 +266,7 @@ std::optional<std::uint32_t> Server::open_connection(TimePoint now, const Datagr
   if (!stream_index) return std::nullopt;
   const ServerContent& content = *streams_[*stream_index].content;
   if (!can_open_connection(claims) && !(is_accepting(content) && can_displace(claims))) return std::nullopt;
-  if (host_state_.denials.find_reason(claims)) return std::nullopt;
+  if (host_state_.denials.find_reason(claims, content.get_stream_name())) return std::nullopt;
   const auto key =
       authenticator_.verify_opening(now, datagram, request.connection_id, *request.opening, *find_stream_key(datagram));
   if (!key) return std::nullopt;
@@ -309,7 +312,7 @@ bool Server::rebind_connection(TimePoint now, const Datagram& datagram, const Co
   Connection& connection = connections_[index];
   const SeederKey* stream_key = find_stream_key(datagram);
   if (stream_key == nullptr || connection.role != Claims::Role::kViewer || connection.is_shed ||
-      host_state_.denials.find_reason(rebinding.claims) ||
+      host_state_.denials.find_reason(rebinding.claims, stream_key->get_stream_name()) ||
       !authenticator_.verify_rebinding(now, connection.id, rebinding, *stream_key)) {
     close_connection(now, index);
     return false;
@@ -357,7 +360,8 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
   scheduler_.set_announcements(index, request.needs_announcements);
   update_grant(now, request, connection);
 
-  connection.report_totals.apply_report(request.report, statistics_);
+  streams_[connection.stream_index].reported_counts +=
+      connection.report_totals.apply_report(request.report, statistics_);
   if (request.is_closing && request.report.has_corrupt_packet && connection.has_sent_media &&
       connection.role == Claims::Role::kViewer) {
     ++statistics_.corruption_report_count;
@@ -386,7 +390,10 @@ void Server::close_connection(TimePoint now, std::uint32_t index) {
 void Server::close_denied_connections(TimePoint now) {
   const Denials& denials = host_state_.denials;
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
-    if (connections_[index].id == 0 || !denials.find_reason(connections_[index].get_claims())) continue;
+    const Connection& connection = connections_[index];
+    if (connection.id == 0 ||
+        !denials.find_reason(connection.get_claims(), streams_[connection.stream_index].content->get_stream_name()))
+      continue;
     close_connection(now, index);
     ++statistics_.denied_connection_count;
   }

@@ -110,6 +110,8 @@ class Server final : public ContentSink {
   void send_stream_list(TimePoint now, const Datagram& datagram, const Hello& hello, const MessageKey& key);
   // Returns null if the server lacks the stream that `datagram` names.
   [[nodiscard]] const SeederKey* find_stream_key(const Datagram& datagram) const;
+  // For the stream that `datagram` names.
+  [[nodiscard]] std::optional<Refusal::Reason> find_denial(const Datagram& datagram, const Claims& claims) const;
   void refuse_hello(TimePoint now, const Datagram& datagram, const Hello& hello, Refusal::Reason reason);
   // Whether the grants of a stream's clients may grow.
   [[nodiscard]] bool is_accepting(const ServerContent& content) const {

@@ -19,6 +19,9 @@ constexpr Duration kMinRetryDelay = 500ms;
 // As media of the same CPU time. An opening includes the small first bursts.
 constexpr DataSize kWelcomeCost{32'000};
 constexpr DataSize kOpeningCost{64'000};
+// Replicating a byte costs as much as sending 20 to native viewers, or 3 to 8 to browsers. A low value errs to
+// refusals.
+constexpr double kReplicaCostRatio = 6;
 
 constexpr double kCpuLimitedUtilization = 0.6;
 
@@ -57,6 +60,7 @@ bool is_below_stream_rate(DataRate rate, const SegmentWindow& window) {
 }  // namespace
 
 void Server::record_thread_times(TimePoint now, const ThreadTimes& times) {
+  cpu_.set_fixed_work(host_state_.replica_rate * kReplicaCostRatio);
   if (!cpu_.update_estimate(now, times, output_.get_sent_size(), ledger_.get_committed_rate())) return;
   ledger_.set_cpu_limit({.capacity = cpu_.get_capacity(),
                          .admits_new_viewers = !cpu_.has_deficit(),
@@ -104,7 +108,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   MessageBuffer buffer;
   const SeederKey* stream_key = find_stream_key(datagram);
   auto result = authenticator_.verify_hello(now, datagram, *hello, stream_key);
-  const auto denial = host_state_.denials.find_reason(hello->claims);
+  const auto denial = find_denial(datagram, hello->claims);
   if (denial && std::holds_alternative<MessageKey>(result)) result = *denial;
   if (const auto* reason = std::get_if<Refusal::Reason>(&result)) return refuse_hello(now, datagram, *hello, *reason);
   if (hello->stream_list_cursor) return send_stream_list(now, datagram, *hello, std::get<MessageKey>(result));
@@ -165,6 +169,11 @@ const SeederKey* Server::find_stream_key(const Datagram& datagram) const {
   return content == nullptr ? nullptr : content->key ? content->key.get() : &authenticator_.get_key();
 }
 
+std::optional<Refusal::Reason> Server::find_denial(const Datagram& datagram, const Claims& claims) const {
+  const SeederKey* key = find_stream_key(datagram);
+  return host_state_.denials.find_reason(claims, key != nullptr ? key->get_stream_name() : std::string_view{});
+}
+
 void Server::refuse_hello(TimePoint now, const Datagram& datagram, const Hello& hello, Refusal::Reason reason) {
   MessageBuffer buffer;
   output_.send_unauthenticated_reply(now, datagram.source,
@@ -177,7 +186,7 @@ void Server::refuse_hello(TimePoint now, const Datagram& datagram, const Hello& 
 }
 
 bool Server::verify_epoch_report(TimePoint now, const Datagram& datagram, const EpochReport& epoch_report) const {
-  return epoch_report.recipient == process_id_ && !host_state_.denials.find_reason(epoch_report.claims) &&
+  return epoch_report.recipient == process_id_ && !find_denial(datagram, epoch_report.claims) &&
          std::holds_alternative<MessageKey>(
              authenticator_.verify_hello(now, datagram, {.claims = epoch_report.claims}, find_stream_key(datagram)));
 }
@@ -233,13 +242,16 @@ bool Server::can_open_connection(const Claims& claims) const {
 void Server::update_grant(TimePoint now, const Request& request, Connection& connection) {
   if (connection.is_shed) return;
   const DataRate previous_rate = connection.grant.committed_rate;
+  const ServerContent& content = *streams_[connection.stream_index].content;
+  const bool must_yield = content.exceeds_admitted_rate && streams_.has_several_streams();
   // A new viewer calls itself playing once its first senders suffice, and would then fill the CPU's reserve.
-  const bool is_playing = request.is_playing && !(ledger_.is_cpu_bound() && connection.session.is_new(now));
+  const bool is_playing =
+      request.is_playing && !must_yield && !(ledger_.is_cpu_bound() && connection.session.is_new(now));
   GrantRequest grant_request{connection.role, request.desired_rate, is_playing};
-  grant_request.can_grow = is_accepting(*streams_[connection.stream_index].content);
+  grant_request.can_grow = is_accepting(content);
   const DataRate missing_rate = std::min(request.desired_rate, kMaxDisplacedRate) - previous_rate;
   const DataRate available_rate = ledger_.get_available_rate(connection.role, is_playing);
-  if (grant_request.can_grow && missing_rate > available_rate) {
+  if (grant_request.can_grow && !must_yield && missing_rate > available_rate) {
     const DataRate total_rate = ledger_.get_committed_rate();
     const DataRate required_rate = std::min(request.required_rate - previous_rate, missing_rate);
     const auto has_precedence = [&] {

@@ -15,6 +15,7 @@ struct HostState {
   SiteId site = kDefaultSite;
   PoolTag pool_tag = 0;
   std::shared_ptr<const std::vector<MemberRecord>> neighbors;  // The seeders that count viewers. May be null.
+  DataRate replica_rate;  // What the thread receives for all streams but one. Only the first thread runs replicas.
 
   bool operator==(const HostState&) const = default;
 };
@@ -30,7 +31,9 @@ struct ServerContent {
   CorruptionFlags corruption_flags;
   bool has_open_stream = false;          // As in a Welcome.
   std::shared_ptr<const SeederKey> key;  // Null for that of the server's configuration.
+  bool exceeds_admitted_rate = false;    // Its viewers take no capacity that those of other streams may need.
 
+  [[nodiscard]] std::string_view get_stream_name() const { return key ? key->get_stream_name() : std::string_view{}; }
   [[nodiscard]] ClockReading read_clock(TimePoint now) const {
     return {clock_epoch, StreamTime{clock_epoch != 0 ? now.time_since_epoch() + clock_offset : Duration{}}};
   }

@@ -2,8 +2,10 @@
 
 #include <array>
 #include <utility>
+#include <vector>
 
 #include "common/units.h"
+#include "protocol/identifiers.h"
 
 namespace braidcast {
 
@@ -12,6 +14,17 @@ inline constexpr std::array<Duration, 9> kLatenessBounds{1ms, 2ms, 5ms, 10ms, 20
 
 // The most urgent jobs of seeders that wait for the send rate.
 enum class ReplicationBacklog : std::uint8_t { kNone, kAfterViewers, kBeforeViewers };
+
+// Segments that viewers have reported.
+struct ReportedCounts {
+  std::uint64_t played_count = 0;
+  std::uint64_t skipped_count = 0;
+
+  void operator+=(const ReportedCounts& other) {
+    played_count += other.played_count;
+    skipped_count += other.skipped_count;
+  }
+};
 
 struct ServerStatistics {
   int viewer_count = 0;
@@ -24,6 +37,7 @@ struct ServerStatistics {
   double cpu_utilization = 0;   // Of the time that the thread can get, from 0 to 1. Of several threads, the highest.
   double core_utilization = 0;  // Includes the system calls of processes that would yield the core.
   DataRate available_rate;      // To new viewers.
+  DataRate unreserved_rate;     // The same, also while no stream accepts them.
   std::pair<int, std::uint64_t> busiest_token;  // Its connection count and its ID, or 0 if no token has many.
   DataSize sent_size;
   std::uint64_t viewer_hello_count = 0;  // Those answered with a Welcome.
@@ -36,6 +50,7 @@ struct ServerStatistics {
   std::uint64_t shed_viewer_count = 0;
   std::uint64_t reported_played_count = 0;
   std::uint64_t reported_skipped_count = 0;
+  std::vector<std::pair<StreamNumber, ReportedCounts>> reported_counts;  // One for each stream and thread.
   std::uint64_t corruption_report_count = 0;
   std::uint64_t opened_connection_count = 0;
   std::uint64_t request_count = 0;

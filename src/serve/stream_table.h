@@ -6,6 +6,7 @@
 #include "common/assert.h"
 #include "common/indexed_heap.h"
 #include "serve/server_content.h"
+#include "serve/server_statistics.h"
 
 namespace braidcast {
 
@@ -22,6 +23,7 @@ struct ServedStream {
   IndexedHeap waiting_connections;  // Those with a job that waits for content.
   IndexedHeap subscribers;          // Those that need announcements.
   Holdings holdings;
+  ReportedCounts reported_counts;
 };
 
 class StreamTable {
@@ -49,6 +51,13 @@ class StreamTable {
     const auto index = find_index(stream);
     return index ? slots_[*index].content.get() : nullptr;
   }
+  [[nodiscard]] std::vector<std::pair<StreamNumber, ReportedCounts>> list_reported_counts() const {
+    std::vector<std::pair<StreamNumber, ReportedCounts>> counts;
+    counts.reserve(indexes_.size());
+    for (const auto& [stream, index] : indexes_) counts.emplace_back(stream, slots_[index].reported_counts);
+    return counts;
+  }
+  [[nodiscard]] bool has_several_streams() const { return indexes_.size() > 1; }
   [[nodiscard]] bool has_accepting_stream() const {
     return std::ranges::any_of(slots_, [](const auto& each) { return each.content && each.content->is_accepting; });
   }

@@ -1,29 +1,39 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <mutex>
 
 #include "common/random.h"
+#include "protocol/stream_names.h"
 
 namespace braidcast {
 
 // A set that one thread extends while others read it. No call takes long, even with millions of IDs.
 class TokenIdSet {
  public:
-  // Returns whether it is new.
-  bool add_token_id(std::uint64_t token_id) {
+  // Revokes it for the streams under the prefix whose hash is `scope`, by default all. Returns whether that is new.
+  bool add_token_id(std::uint64_t token_id, StreamNumber scope = kDefaultStream) {
+    if (has_token_id_in_scope(token_id, scope)) return false;
     Shard& shard = shards_[select_shard(token_id)];
     const std::lock_guard lock(shard.mutex);
-    return shard.token_ids.insert(token_id).second;
+    if (scope == kDefaultStream) return shard.token_ids.insert(token_id).second;
+    shard.scopes[token_id].push_back(scope);
+    return true;
   }
 
-  [[nodiscard]] bool has_token_id(std::uint64_t token_id) const {
-    const Shard& shard = shards_[select_shard(token_id)];
-    const std::lock_guard lock(shard.mutex);
-    return shard.token_ids.contains(token_id);
+  [[nodiscard]] bool has_token_id(std::uint64_t token_id, std::string_view stream_name) const {
+    return has_matching_scope(token_id, [&](StreamNumber scope) {
+      return std::ranges::count(list_stream_prefixes(stream_name), scope, compute_stream_number) > 0;
+    });
+  }
+  [[nodiscard]] bool has_token_id_in_scope(std::uint64_t token_id, StreamNumber scope) const {
+    return has_matching_scope(token_id, [&](StreamNumber each) { return each == scope; });
   }
 
  private:
@@ -31,8 +41,18 @@ class TokenIdSet {
 
   struct Shard {
     mutable std::mutex mutex;
-    absl::flat_hash_set<std::uint64_t> token_ids;
+    absl::flat_hash_set<std::uint64_t> token_ids;  // Those that are revoked for all streams.
+    absl::flat_hash_map<std::uint64_t, absl::InlinedVector<StreamNumber, 2>> scopes;  // By token ID.
   };
+
+  template <typename Predicate>
+  [[nodiscard]] bool has_matching_scope(std::uint64_t token_id, const Predicate& matches_scope) const {
+    const Shard& shard = shards_[select_shard(token_id)];
+    const std::lock_guard lock(shard.mutex);
+    if (shard.token_ids.contains(token_id)) return true;
+    const auto entry = shard.scopes.find(token_id);
+    return entry != shard.scopes.end() && std::ranges::any_of(entry->second, matches_scope);
+  }
 
   // The shards' sizes span a factor of two, so that they rehash at different times.
   static std::size_t select_shard(std::uint64_t token_id) {

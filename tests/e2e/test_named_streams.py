@@ -1,9 +1,8 @@
 """One pool of real processes with several named streams."""
+import json
 import re
 
-import pytest
-
-from processes import allocate_address, fetch_metrics, fetch_url, run_braidcast, wait_until
+from processes import BRAIDCAST, allocate_address, fetch_metrics, fetch_url, run_braidcast, wait_until
 
 
 def start_pool(deployment):
@@ -52,7 +51,7 @@ def test_one_ticket_plays_two_streams_until_one_key_is_revoked(deployment, sampl
     assert long_sample_path.read_bytes().startswith(long_viewer.output_path.read_bytes())
     seeder = deployment.seeders[1]
     assert {event["stream"] for event in seeder.read_events("stored")} == {"league/short", "league/long"}
-    assert fetch_metrics(seeder.metrics_address)['braidcast_seeder_stream_accepting{stream="league/long"}'] == 1
+    assert fetch_metrics(seeder.metrics_address)['braidcast_seeder_stream_accepting{stream_name="league/long"}'] == 1
 
     run_braidcast("revoke", "--key", issuer_key_path, "--seeders", seeder.address, long_key_id, check=True)
     assert long_publisher.wait(30) == 1
@@ -78,13 +77,40 @@ def run_status(deployment, *arguments):
                          "--duration-s", 1, *arguments)
 
 
-def test_status_names_the_stream_option_if_the_pool_has_no_default_stream(deployment):
+def test_status_lists_a_pool_without_a_stream(deployment):
     start_pool(deployment)
-    assert "select a running one with --stream" in run_status(deployment).stderr
+    assert json.loads(run_status(deployment, "--json").stdout)["live_seeders"] == 4
     assert "no stream of that name" in run_status(deployment, "--stream", "league/a").stderr
 
 
-@pytest.mark.xfail(reason="the survey uses a viewer's handshake, which names a stream", strict=True)
-def test_status_lists_a_pool_without_a_stream(deployment):
+def test_status_counts_the_viewers_of_each_stream(deployment, long_sample_path):
     start_pool(deployment)
-    assert run_status(deployment).returncode == 0
+    viewer_counts = {"league/a": 7, "cup/" + "b" * 90: 2}
+    for name, viewer_count in viewer_counts.items():
+        publish_stream(deployment, create_stream_key(deployment, name)[0], long_sample_path)
+        deployment.start_process("load", [
+            BRAIDCAST, "load", "--token-file", deployment.token_path, "--seeders", deployment.get_seeder_addresses(),
+            "--stream", name, "--viewers", viewer_count, "--duration-s", 60,
+            "--report", deployment.make_path_prefix("report")])
+
+    def count_viewers():
+        streams = json.loads(run_status(deployment, "--json").stdout)["streams"]
+        return {stream["name"]: stream["viewers"] for stream in streams}
+
+    wait_until(lambda: count_viewers() == viewer_counts, "the viewer counts")
+
+
+def test_issuer_key_revokes_only_within_its_streams(deployment, long_sample_path):
+    start_pool(deployment)
+    issuer_key_path = deployment.directory / "league.key"
+    run_braidcast("issuer-key", "--key", deployment.publisher_key_path, "--streams", "league", "--output",
+                  issuer_key_path, check=True)
+    keys = [create_stream_key(deployment, name) for name in ("league/a", "cup/a")]
+    league_publisher, cup_publisher = (publish_stream(deployment, path, long_sample_path) for path, _ in keys)
+    arguments = ["revoke", "--key", issuer_key_path, "--seeders", deployment.seeders[1].address]
+    assert "covers streams that the key does not" in run_braidcast(*arguments, "--token-file",
+                                                                   deployment.token_path).stderr
+    assert "under league" in run_braidcast(*arguments, *(key_id for _, key_id in keys), check=True).stderr
+    assert league_publisher.wait(30) == 1
+    deployment.start_viewer("--stream", "cup/a").wait_for_events("played")
+    assert "revoked" not in cup_publisher.read_log()

@@ -3,6 +3,7 @@
 #include "protocol/catalog_messages.h"
 #include "protocol/cdn_access.h"
 #include "protocol/receive_queue.h"
+#include "protocol/survey_messages.h"
 #include "protocol/token_messages.h"
 #include "protocol/wire.h"
 #include "testbed/check/wire_observer.h"
@@ -88,6 +89,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_encoding(decode_control_message<LeaseRequest>(payload), payload);
   check_encoding(decode_control_message<LeaseReply>(payload), payload);
   check_encoding(decode_control_message<CatalogMessage>(payload), payload);
+  check_encoding(decode_control_message<SurveyQuery>(payload), payload);
+  check_encoding(decode_control_message<SurveyAnswer>(payload), payload);
   check_encoding(decode_control_message<AccessQuery>(payload), payload);
   check_encoding(decode_control_message<AccessAnswer>(payload), payload);
   if (const auto credential = parse_cdn_credential(format_hex(payload)))

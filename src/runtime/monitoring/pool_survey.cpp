@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/cdn_access.h"
+
 namespace braidcast {
 namespace {
 
@@ -26,6 +28,7 @@ PoolSurvey::PoolSurvey(const PoolSurveyConfig& config, NodeOutput& output)
              .is_survey = true,
              .refusal_token = static_cast<std::uint32_t>(config.nonce >> 32)},
       handshake_key_(derive_handshake_key(config.token.credential)),
+      query_key_(derive_access_key({config.token.credential.claims, config.token.credential.secret})),
       verifier_(config.token) {
   for (const Endpoint& endpoint : config.bootstrap_seeders) add_entry(endpoint);
 }
@@ -48,6 +51,18 @@ std::vector<SurveyedSeeder> PoolSurvey::get_seeders() const {
   return seeders;
 }
 
+std::map<std::string, SurveyedStream> PoolSurvey::sum_streams() const {
+  std::map<std::string, SurveyedStream> streams;
+  for (const SurveyedSeeder& seeder : get_seeders()) {
+    for (const SurveyedStream& stream : entries_.at(seeder.endpoint).streams) {
+      SurveyedStream& sum = streams[stream.name];
+      sum = {{stream.name, sum.is_live || stream.is_live, std::max(sum.media_rate, stream.media_rate)},
+             sum.viewer_hundredths + stream.viewer_hundredths};
+    }
+  }
+  return streams;
+}
+
 DataRate PoolSurvey::compute_media_rate() const {
   DataRate rate;
   for (const SurveyedSeeder& seeder : get_seeders()) {
@@ -66,7 +81,12 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   if (const auto refusal = decode_message<Refusal>(datagram.payload);
       refusal && refusal->token == hello_.refusal_token) {
     refusal_ = refusal;
+    entry->second.lacks_stream =
+        handshake_key_.stream == kDefaultStream &&
+        (refusal->reason == Refusal::Reason::kUnknownStream || refusal->reason == Refusal::Reason::kStreamNotInToken);
   }
+  if (const auto answer = authenticate_control_message<SurveyAnswer>(datagram.payload, query_key_))
+    return receive_answer(entry->second, *answer);
   const auto welcome = decode_message<Welcome>(datagram.payload);
   if (!welcome || welcome->nonce != hello_.nonce || !verify_mac(datagram.payload, handshake_key_)) return;
   verifier_.add_certificate(welcome->certificate);
@@ -99,6 +119,19 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   }
 }
 
+void PoolSurvey::receive_answer(Entry& entry, const SurveyAnswer& answer) {
+  if (answer.nonce != hello_.nonce) return;
+  if (answer.first_stream == entry.next_stream) {
+    entry.streams.insert(entry.streams.end(), answer.streams.begin(), answer.streams.end());
+    entry.next_stream = answer.next_stream > answer.first_stream ? std::optional(answer.next_stream) : std::nullopt;
+  }
+  if (!entry.lacks_stream) return;
+  entry.seeder = {entry.seeder.endpoint, true, answer.upload_cap, answer.available_rate, answer.load};
+  entry.process_id = answer.process_id;
+  entry.unanswered_count = 0;
+  for (const Endpoint& peer : answer.peers) add_entry(peer);
+}
+
 void PoolSurvey::process_timeouts(TimePoint now) {
   if (now < next_send_time_) return;
   MessageBuffer buffer;
@@ -107,6 +140,11 @@ void PoolSurvey::process_timeouts(TimePoint now) {
     auto item = hello_queue_.extract(hello_queue_.begin());
     output_.send_message(item.mapped(), message);
     Entry& entry = entries_.at(item.mapped());
+    if (entry.next_stream || entry.lacks_stream) {
+      MessageBuffer query_buffer;
+      const SurveyQuery query{hello_.nonce, hello_.claims, entry.next_stream.value_or(UINT32_MAX)};
+      output_.send_message(item.mapped(), encode_message(query, query_key_, query_buffer));
+    }
     if (++entry.unanswered_count > kMaxUnansweredCount) entry.seeder = {item.mapped(), false, entry.seeder.upload_cap};
     item.key() = now + kHelloInterval;
     hello_queue_.insert(std::move(item));

@@ -5,6 +5,7 @@
 #include "protocol/messages.h"
 #include "protocol/node.h"
 #include "protocol/stream_verifier.h"
+#include "protocol/survey_messages.h"
 
 namespace braidcast {
 
@@ -25,13 +26,16 @@ struct SurveyedSeeder {
   DataRate media_rate;
 };
 
-// Finds the seeders by following the member samples of their Welcomes, until its shutdown. It opens no connection.
+// Finds the seeders by following the member samples of their Welcomes and SurveyAnswers, until its shutdown. It opens
+// no connection.
 class PoolSurvey : public Node {
  public:
   PoolSurvey(const PoolSurveyConfig& config, NodeOutput& output);
 
   // In address order. A process that answers at several addresses is listed once, by preference under a member's.
   [[nodiscard]] std::vector<SurveyedSeeder> get_seeders() const;
+  // Those that the token covers, by name, with the viewers of all seeders.
+  [[nodiscard]] std::map<std::string, SurveyedStream> sum_streams() const;
   // The highest that a seeder which is not lagging reports for the current or the last stream; 0 if there was none.
   [[nodiscard]] DataRate compute_media_rate() const;
   // Whether a seeder has a segment of a stream that has not ended.
@@ -49,13 +53,18 @@ class PoolSurvey : public Node {
     bool is_member = false;
     ProcessId process_id = 0;
     int unanswered_count = 0;
+    bool lacks_stream = false;  // It has refused the Hello, so its SurveyAnswers describe it.
+    std::optional<StreamNumber> next_stream = kDefaultStream;  // Unset once `streams` is complete.
+    std::vector<SurveyedStream> streams;
   };
 
+  void receive_answer(Entry& entry, const SurveyAnswer& answer);
   Entry& add_entry(const Endpoint& endpoint);
 
   NodeOutput& output_;
   Hello hello_;
   MessageKey handshake_key_;
+  MessageKey query_key_;
   StreamVerifier verifier_;
   std::map<Endpoint, Entry> entries_;
   std::multimap<TimePoint, Endpoint> hello_queue_;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <functional>
+
 #include "publisher/registration.h"
 #include "runtime/loop/clock.h"
 
@@ -63,12 +65,13 @@ void add_admission_metrics(const SeederStatistics& statistics, MonitorSnapshot& 
   if (connection_count > 0) metric.labels = {{"token_id", fmt::format("{:016x}", token_id)}};
 }
 
-void add_stream_metrics(const std::vector<ReplicaStatistics>& streams, MonitorSnapshot& snapshot) {
+void add_stream_metrics(const SeederStatistics& statistics, MonitorSnapshot& snapshot) {
+  const std::vector<ReplicaStatistics>& streams = statistics.streams;
   snapshot.add_metric("seeder_streams", streams.size(), "Streams that it carries");
   const auto add_series = [&](const char* name, auto field, const char* description) {
     for (const ReplicaStatistics& stream : streams) {
-      Metric& metric = snapshot.add_metric(name, stream.*field, description);
-      if (!stream.stream_name.empty()) metric.labels = {{"stream", stream.stream_name}};
+      Metric& metric = snapshot.add_metric(name, std::invoke(field, stream), description);
+      if (!stream.stream_name.empty()) metric.labels = {{"stream_name", stream.stream_name}};
     }
   };
   add_series("seeder_stream_registered", &ReplicaStatistics::is_registered,
@@ -76,6 +79,25 @@ void add_stream_metrics(const std::vector<ReplicaStatistics>& streams, MonitorSn
   add_series("seeder_stream_accepting", &ReplicaStatistics::is_accepting, "1 if it accepts viewers of the stream");
   add_series("seeder_stream_stored_segments", &ReplicaStatistics::stored_segment_count,
              "Verified segments in the window of the stream");
+  add_series("seeder_stream_live", &ReplicaStatistics::is_live, "1 if the stream has started and not ended");
+  add_series(
+      "seeder_stream_segment_age_seconds", [](const auto& stream) { return to_seconds(stream.commit_age); },
+      "Time since it learned of the newest segment");
+  add_series(
+      "seeder_stream_bytes_per_second", [](const auto& stream) { return stream.media_rate.bytes_per_second; },
+      "The stream's rate");
+  add_series("seeder_stream_excess_rate", &ReplicaStatistics::exceeds_admitted_rate,
+             "1 if the rate is over 1.5 times that with which the stream was admitted");
+  add_series("seeder_stream_viewers", &ReplicaStatistics::viewer_count, "Its share of the stream's viewers");
+  add_series(
+      "seeder_stream_played_segments_total", [](const auto& stream) { return stream.reported_counts.played_count; },
+      "Played segments that the stream's viewers reported to this seeder");
+  add_series(
+      "seeder_stream_skipped_segments_total", [](const auto& stream) { return stream.reported_counts.skipped_count; },
+      "Skipped segments that the stream's viewers reported to this seeder");
+  for (const std::string& name : statistics.refused_streams)
+    snapshot.add_metric("seeder_stream_refused", 1, "1 if it lacks the memory or the bandwidth for the stream")
+        .labels = {{"stream_name", name}};
 }
 
 std::string describe_problem(const PublisherStatistics& statistics) {
@@ -127,7 +149,7 @@ MonitorSnapshot make_seeder_snapshot(const SeederStatistics& statistics, const S
   snapshot.add_metric("seeder_viewer_connections", server.viewer_count, "Viewers that fetch from it");
   snapshot.add_metric("seeder_key_fingerprint", statistics.key_fingerprint, "Equal for all seeders of one stream");
   add_admission_metrics(statistics, snapshot);
-  add_stream_metrics(statistics.streams, snapshot);
+  add_stream_metrics(statistics, snapshot);
   snapshot.add_metric(
       "seeder_reported_played_segments_total", server.reported_played_count,
       "Played segments that viewers reported to this seeder; a lower bound if connections have timed out");

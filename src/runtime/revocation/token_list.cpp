@@ -41,6 +41,13 @@ std::string_view strip_page_address(std::string_view text) {
   return has_separator || has_token || has_token_id(address, is_url) ? text : text.substr(index + 1);
 }
 
+bool covers_token(const IssuerKey& key, const ViewerToken& token) {
+  if (key.certificate.scopes.count == 0) return true;
+  return !token.scopes.empty() && std::ranges::all_of(token.scopes, [&](const Scope& scope) {
+    return Claims{.scopes = key.certificate.scopes}.covers_stream(scope.prefix);
+  });
+}
+
 }  // namespace
 
 std::uint64_t parse_token_id(std::string_view text, std::string_view source, const IssuerKey& key) {
@@ -56,6 +63,7 @@ std::uint64_t parse_token_id(std::string_view text, std::string_view source, con
   try {
     const ViewerToken token = parse_stream_link(text).token;
     if (token.publisher_public_key != key.publisher_public_key) throw UserError("it belongs to another set of keys");
+    if (!covers_token(key, token)) throw UserError("it covers streams that the key does not");
     const std::uint64_t claimed_id = token.credential.claims.token_id;
     if (has_id && claimed_id != token_id) throw UserError("its token has the ID {:016x}", claimed_id);
     return claimed_id;

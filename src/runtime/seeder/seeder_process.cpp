@@ -73,9 +73,7 @@ bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count, c
   SeederAddressUpdater address_updater(host, seeder, config, names);
 
   const auto take_snapshot = [&] {
-    SeederStatistics statistics = seeder.get_statistics();
-    statistics.server = threads.get_server_statistics();
-    MonitorSnapshot snapshot = make_seeder_snapshot(statistics, threads.get_socket_statistics());
+    MonitorSnapshot snapshot = make_seeder_snapshot(seeder.get_statistics(), threads.get_socket_statistics());
     add_websocket_metrics(threads.get_websocket_statistics(), websocket, snapshot);
     return snapshot;
   };

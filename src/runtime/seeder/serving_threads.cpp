@@ -154,7 +154,11 @@ class ServingThreads::Worker : public ContentSink {
     thread_.join();
   }
 
-  void set_host_state(TimePoint /*now*/, const HostState& state) override { post_call(&Server::set_host_state, state); }
+  void set_host_state(TimePoint /*now*/, const HostState& state) override {
+    HostState own_state = state;
+    own_state.replica_rate = {};
+    post_call(&Server::set_host_state, std::move(own_state));
+  }
   void set_content(TimePoint /*now*/, std::shared_ptr<const ServerContent> content) override {
     post_call(&Server::set_content, std::move(content));
   }
@@ -192,6 +196,7 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
     : NodeDecorator(host), seeder_(seeder), pool_(config.upload_cap, thread_count) {
   NodeDecorator::attach_node(seeder);
   host.attach_server(seeder.get_server());
+  seeder.set_statistics_source([this] { return get_server_statistics(); });
   accept_browsers(host, seeder.get_server(), config.key, config.advertised_endpoint);
   std::optional<WebSocketListenerConfig> listener_config;
   if (websocket) listener_config = make_listener_config(*websocket, thread_count);

@@ -1,7 +1,6 @@
 // One pool with several named streams.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "sim/support/node_network.h"
 
@@ -112,12 +111,53 @@ TEST_F(NamedStreamTest, StandbyTakesOverAfterTheBootstrapSeedersHaveFailed) {
   EXPECT_THAT(get_observations(kSeederCount).log, testing::Not(HasSubstr("removed")));
 }
 
-TEST_F(NamedStreamTest, KnownIssueFirstStreamDoesNotStartAfterTheBootstrapPeerHasFailed) {
-  advance_time(20s);
-  kill_node(1);
+TEST_F(NamedStreamTest, FirstStreamReachesEverySeederLongAfterTheBootstrapPeerHasFailed) {
+  for (const int seeder_count : {kSeederCount, 60}) {
+    for (int port = 1; port <= seeder_count; ++port) restart_seeder(port);
+    advance_time(2s);
+    kill_node(1);
+    advance_time(seeder_count == kSeederCount ? kLeaseDuration + 5s : 60s);
+    publish_stream(0, 'a', make_stream_key("league/a"));
+    advance_time(4s);
+    EXPECT_GT(get_publisher(0).published_count, 0);
+    for (int port = 2; port <= seeder_count; ++port) EXPECT_THAT(list_streams(port), SizeIs(1)) << port;
+    kill_node(kPublisherPort);
+    advance_time(1s);
+  }
+}
+
+// Each stream's window has about 600 kB.
+TEST_F(NamedStreamTest, RefusesAStreamThatExceedsTheMemoryUntilAnotherHasEnded) {
+  for (int port = 1; port <= kSeederCount; ++port)
+    seeders_[port] = &start_seeder(port, {.peers = {make_endpoint(1)}, .memory_size = DataSize{3'000'000}});
   publish_stream(0, 'a', make_stream_key("league/a"));
-  advance_time(12s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_publisher(0).published_count, 0), "published_count");
+  publish_stream(1, 'b', make_stream_key("league/b"));
+  watch_stream(0, "league/a");
+  advance_time(3s);
+  publish_stream(2, 'c', make_stream_key("league/c"));
+  advance_time(10s);
+  EXPECT_THAT(get_publisher(2).exit_error, Optional(HasSubstr("refused stream league/c: the seeder lacks the memory")));
+  EXPECT_THAT(get_observations(4).log, HasSubstr("stream league/c: refused"));
+  EXPECT_EQ(get_publisher(1).exit_error, std::nullopt);
+  end_input(kPublisherPort + 1);
+  advance_time(35s);
+  publish_stream(2, 'c', make_stream_key("league/c"));
+  watch_stream(1, "league/c");
+  advance_time(20s);
+  EXPECT_THAT(get_viewer(1).played_labels, MatchesRegex("c{15,}"));
+  EXPECT_THAT(get_viewer(0).played_labels, MatchesRegex("a{63,}"));
+  EXPECT_EQ(get_viewer(0).skipped_count, 0);
+}
+
+TEST_F(NamedStreamTest, OneSeederWithoutMemoryEndsNoStream) {
+  publish_stream(0, 'a', make_stream_key("league/a"));
+  watch_stream(0, "league/a");
+  advance_time(5s);
+  seeders_[2] = &start_seeder(2, {.peers = {make_endpoint(1)}, .memory_size = DataSize{100'000}});
+  advance_time(30s);
+  EXPECT_THAT(seeders_[2]->get_statistics().refused_streams, testing::ElementsAre("league/a"));
+  EXPECT_THAT(get_viewer(0).played_labels, MatchesRegex("a{30,}"));
+  EXPECT_EQ(get_viewer(0).skipped_count, 0);
 }
 
 TEST_F(NamedStreamTest, StreamSurvivesARollingRestartAndThenARestartOfAllSeeders) {

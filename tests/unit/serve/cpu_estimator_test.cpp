@@ -107,5 +107,13 @@ TEST_F(CpuEstimatorTest, SlowerCoreLowersTheCapacityToTheThroughput) {
   EXPECT_GE(get_capacity_mbps(), 500);
 }
 
+TEST(CpuEstimatorFixedWorkTest, ReplicasWithoutViewersLeaveTheRestOfTheCore) {
+  CpuEstimator estimator;
+  estimator.set_fixed_work(DataRate::from_mbps(1000));
+  for (Duration time = 0s; time < 5s; time += 100ms)
+    estimator.update_estimate(TimePoint{time}, {.running = time / 4, .idle = time * 3 / 4}, {}, {});
+  EXPECT_NEAR(estimator.get_capacity().value().to_mbps(), 3400, 400);
+}
+
 }  // namespace
 }  // namespace braidcast

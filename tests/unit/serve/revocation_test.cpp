@@ -239,8 +239,8 @@ TEST(RevocationTest, ExtendsTheTokenSetWithoutCopyingIt) {
   log.add_revocation(make_revocation(1));
   const auto token_ids = log.get_token_ids();
   log.add_revocation(make_revocation(1, 2));
-  EXPECT_TRUE(token_ids->has_token_id(2));
-  EXPECT_FALSE(token_ids->has_token_id(3));
+  EXPECT_TRUE(token_ids->has_token_id(2, ""));
+  EXPECT_FALSE(token_ids->has_token_id(3, ""));
   EXPECT_EQ(log.get_token_count(), 2);
 }
 

@@ -1,0 +1,29 @@
+#include "runtime/seeder/memory_limit.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+namespace braidcast {
+
+DataSize read_memory_limit(const std::filesystem::path& root) {
+  DataSize limit{sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)};
+  const auto apply_limits = [&](const std::string& line, const std::string& controller, const char* file_name) {
+    const std::size_t index = line.find(':' + controller + ":/");
+    if (index == std::string::npos) return;
+    std::filesystem::path directory = root / "sys/fs/cgroup" / controller;
+    for (const auto& component : std::filesystem::path(line.substr(index + controller.size() + 2))) {
+      directory /= component.relative_path();
+      if (DataSize size; std::ifstream(directory / file_name) >> size.bytes) limit = std::min(limit, size);
+    }
+  };
+  std::ifstream groups(root / "proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    apply_limits(line, "", "memory.max");
+    apply_limits(line, "memory", "memory.limit_in_bytes");
+  }
+  return limit;
+}
+
+}  // namespace braidcast

@@ -1,0 +1,50 @@
+#include <gtest/gtest.h>
+
+#include "serve/revocation_log.h"
+
+namespace braidcast {
+namespace {
+
+class RevocationScopeTest : public testing::Test {
+ protected:
+  [[nodiscard]] IssuerKey make_key(const std::vector<std::string>& prefixes) const {
+    return parse_issuer_key(format_key(derive_issuer_key(publisher_key_, prefixes)));
+  }
+  [[nodiscard]] bool is_revoked(std::string_view name) const { return log_.get_token_ids()->has_token_id(7, name); }
+
+  PublisherKey publisher_key_{Secret{3}};
+  RevocationLog log_{make_key({}).publisher_public_key, nullptr};
+  std::vector<std::uint64_t> token_ids_{7};
+};
+
+TEST_F(RevocationScopeTest, AppliesOnlyToTheStreamsOfTheKeyAndMasksNoWiderRevocation) {
+  ASSERT_TRUE(log_.add_revocation(sign_revocation(make_key({"league/a", "cup"}), token_ids_)));
+  for (const char* name : {"league/a", "league/a/1", "cup/final"}) EXPECT_TRUE(is_revoked(name)) << name;
+  for (const char* name : {"", "league", "league/ab"}) EXPECT_FALSE(is_revoked(name)) << name;
+  const Revocation revocation = sign_revocation(make_key({""}), token_ids_);
+  EXPECT_FALSE(log_.has_token_ids(revocation));
+  ASSERT_TRUE(log_.add_revocation(revocation));
+  EXPECT_TRUE(is_revoked("league/ab"));
+}
+
+TEST_F(RevocationScopeTest, KeyCannotWidenItsCertificateOrUseAnother) {
+  for (const char* prefix : {"", "cup"}) {
+    IssuerKey key = make_key({"league"});
+    key.certificate.scopes = make_key({prefix}).certificate.scopes;
+    EXPECT_FALSE(log_.add_revocation(sign_revocation(key, token_ids_)));
+    key.certificate = make_key({prefix}).certificate;
+    EXPECT_FALSE(log_.add_revocation(sign_revocation(key, token_ids_)));
+  }
+}
+
+TEST_F(RevocationScopeTest, LargestRevocationIsNoLargerThanOneWithoutScopes) {
+  token_ids_.resize(Revocation::kMaxTokenCount);
+  const std::size_t max_size = encode_revocation(sign_revocation(make_key({}), token_ids_)).size();
+  token_ids_.resize(Revocation::kMaxScopedTokenCount);
+  const Revocation revocation = sign_revocation(make_key({"a", "b", "c", "d", "e", "f", "g", "h"}), token_ids_);
+  EXPECT_LE(encode_revocation(revocation).size(), max_size);
+  EXPECT_EQ(decode_revocation(encode_revocation(revocation)), revocation);
+}
+
+}  // namespace
+}  // namespace braidcast
