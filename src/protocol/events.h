@@ -39,6 +39,7 @@ struct PlayedEvent {
   Segment segment;
   bool follows_gap = false;     // Its bytes do not continue those of the previous played segment.
   TimePoint deadline = kNever;  // On the node's clock, erring early.
+  bool is_preroll = false;      // See ViewerConfig::releases_early.
 };
 
 enum class SkipReason : std::uint8_t { kIncomplete, kUnpublished, kLate, kCongestion, kNoKeyframe, kPossibleRepeat };

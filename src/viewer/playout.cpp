@@ -116,7 +116,8 @@ void Playout::add_commit(TimePoint now, const Commit& commit) {
 void Playout::add_part(TimePoint now, const PartPointer& part) {
   TimelineEntry* entry = timeline_.find_entry(part->get_manifest().descriptor.segment);
   if (entry == nullptr || !entry->add_part(part)) return;
-  if (entry->has_reused_parts || now >= entry->local_ingest_time + live_delay_ - get_release_guard(now))
+  if (releases_early_ || entry->has_reused_parts ||
+      now >= entry->local_ingest_time + live_delay_ - get_release_guard(now))
     next_timeout_ = now;
 }
 
@@ -135,11 +136,13 @@ void Playout::process_timeouts(TimePoint now) {
 void Playout::start_timeline(TimePoint now) {
   const SegmentDescriptor& newest = timeline_.get_newest();
   next_timeout_ = newest.segment == 0 ? kNever : now + kPollInterval;
-  std::optional<SegmentNumber> first_segment = start_selector_.select_first_segment(now, newest);
+  std::optional<SegmentNumber> first_segment = start_selector_.select_first_segment(now, newest, releases_early_);
   // A later start would pass over the end of the stream that a full pool has kept this viewer from playing.
   if (const std::optional<SegmentNumber> end = start_selector_.find_missed_end(); end && !outlives_stream_)
     first_segment = std::min(first_segment.value_or(*end), *end);
-  if (first_segment) timeline_.start_timeline(now, *first_segment);
+  if (!first_segment) return;
+  timeline_.start_timeline(now, *first_segment);
+  if (releases_early_ && !reporter_.is_resuming()) preroll_.start_preroll(now);
 }
 
 // The playout never reaches an end whose deadline preceded its start. All deadlines pass within a live delay.
@@ -165,6 +168,7 @@ void Playout::begin_awaited_stream(TimePoint now) {
     return;
   }
   reporter_.begin_at_origin(*origin);
+  preroll_.finish_preroll();
 }
 
 std::optional<Segment> Playout::find_preview_segment() {
@@ -182,7 +186,7 @@ void Playout::update_downloads(TimePoint now) {
   const bool is_overdue = schedule_backlog(now);
   for (TimelineEntry& entry : timeline_.get_entries()) {
     if (entry.learn_time == kNever && is_overdue) continue;
-    const TimePoint deadline = entry.local_ingest_time + live_delay_ - kFinalGuard;
+    const TimePoint deadline = preroll_.extend_deadline(entry.local_ingest_time + live_delay_ - kFinalGuard);
     if (entry.is_replaced && !keeps_download(entry)) part_reuse_.cancel_download(now, entry);
     const bool is_in_next_stream = end != nullptr && entry.segment > end->last_segment;
     if (entry.is_replaced || deadline <= now || (!is_in_next_stream && reporter_.has_passed(entry))) continue;
@@ -243,6 +247,8 @@ TimePoint Playout::release_entries(TimePoint now) {
       timeline_.remove_first_entry(now);
       continue;
     }
+    if (try_early_release(now)) continue;
+    if (preroll_.is_active(now)) return now + kPollInterval;
     const TimelineEntry& entry = timeline_.get_entries().front();
     if (entry.is_timed && now >= reporter_.get_next_deadline()) reporter_.report_media_before(entry);
     TimePoint deadline = entry.local_ingest_time + live_delay_;
@@ -363,12 +369,14 @@ void Playout::play_first_entry(TimePoint now) {
   const Commit& commit = entry.commit.value();
   if (reporter_.may_repeat_media(entry)) return skip_first_entry(now, SkipReason::kPossibleRepeat);
   const bool is_contiguous = reporter_.is_contiguous(entry);
-  if (!is_contiguous) keyframe_gate_.record_break();
+  if (!is_contiguous && !preroll_.is_continued_by(commit)) keyframe_gate_.record_break();
   if (!keyframe_gate_.can_play(commit.flags)) return skip_first_entry(now, SkipReason::kNoKeyframe);
   if (reporter_.overlaps_report(entry) || (!reporter_.has_begun() && start_selector_.is_premature(now)))
     return skip_first_entry(now, SkipReason::kLate);
 
-  const bool follows_gap = played_count_ > 0 && (!is_contiguous || reporter_.is_between_streams());
+  const bool follows_gap =
+      played_count_ > 0 ? !is_contiguous || reporter_.is_between_streams() : preroll_.has_gap_before(commit);
+  preroll_.finish_preroll();
   if (!std::exchange(is_input_unverified_, commit.flags.is_unverified) && is_input_unverified_) {
     output_.emit_event(
         LogEvent{LogEvent::Level::kWarning,

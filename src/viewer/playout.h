@@ -2,6 +2,7 @@
 
 #include "viewer/keyframe_gate.h"
 #include "viewer/part_reuse.h"
+#include "viewer/preroll.h"
 #include "viewer/release_guard.h"
 #include "viewer/skip_reporter.h"
 #include "viewer/start_selector.h"
@@ -11,11 +12,12 @@ namespace braidcast {
 // Has the segments of the timeline fetched, and plays each at its deadline or reports it as skipped.
 class Playout {
  public:
-  // See ViewerConfig for `outlives_stream`.
+  // See ViewerConfig for `outlives_stream` and `releases_early`.
   Playout(Duration live_delay, const Secret& content_secret, ViewerFetcher& fetcher, NodeOutput& output,
-          bool outlives_stream = false)
+          bool outlives_stream = false, bool releases_early = false)
       : live_delay_(live_delay),
         outlives_stream_(outlives_stream),
+        releases_early_(releases_early),
         fetcher_(fetcher),
         output_(output),
         part_reuse_(content_secret, timeline_, fetcher) {}
@@ -76,8 +78,16 @@ class Playout {
   void play_first_entry(TimePoint now);
   void skip_first_entry(TimePoint now, SkipReason reason);
 
+  // These are in playout_early_release.cpp.
+  // Returns whether it has played or omitted the first entry, which need not be due.
+  bool try_early_release(TimePoint now);
+  [[nodiscard]] bool can_play_early(TimePoint now) const;
+  [[nodiscard]] bool can_end_preroll(TimePoint now) const;
+  bool advance_preroll(TimePoint now);
+
   Duration live_delay_;
   bool outlives_stream_;
+  bool releases_early_;
   ViewerFetcher& fetcher_;
   NodeOutput& output_;
   StartSelector start_selector_{live_delay_, fetcher_};
@@ -93,6 +103,7 @@ class Playout {
   StreamEnd announced_end_;                      // Of the newest commit that ends a stream.
   TimePoint announced_end_time_ = kNever;
   KeyframeGate keyframe_gate_;
+  Preroll preroll_;
   bool is_input_unverified_ = false;  // By the last played commit.
   std::uint64_t played_count_ = 0;
   Duration playout_delay_{};

@@ -50,6 +50,9 @@ void StartSelector::add_welcome(TimePoint now, const Welcome& welcome) {
 void StartSelector::add_commit(const Commit& commit) {
   if (commit.descriptor.segment <= published_.segment) return;
   published_ = commit.descriptor;
+  keyframe_segment_.reset();
+  if (!commit.group.starts_group) keyframe_segment_ = published_.segment - 1;
+  if (commit.group.starts_group && commit.group.follows_full_group) keyframe_segment_ = published_.segment;
   const bool is_initial_timeline = published_.timeline == initial_commit_.descriptor.timeline;
   const std::uint8_t pause_count =
       is_initial_timeline ? commit.history.pause_count - initial_commit_.history.pause_count : 1;
@@ -96,7 +99,8 @@ std::optional<StreamOrigin> StartSelector::find_awaited_origin(TimePoint now, co
   return origin || resume_position_ == 0s ? origin : find_origin(published_, resume_position_);
 }
 
-std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, const SegmentDescriptor& newest) {
+std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, const SegmentDescriptor& newest,
+                                                                 bool has_preroll) {
   const FetchState& state = fetcher_.get_state();
   if (state.senders.empty()) return std::nullopt;
   const Duration segment_duration = state.subscription.profile.get_segment_duration();
@@ -116,14 +120,18 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
   const TimePoint deadline{published_.ingest_time.time_since_epoch() - *offset + live_delay_};
   const int round_count = state.compute_round_count(now + transfer_duration, deadline);
   const auto find_oldest_segment = [&](Duration min_time_left) {
+    if (has_preroll && keyframe_segment_) min_time_left -= segment_duration;
     const Duration spare_time = std::clamp<Duration>(deadline - now - min_time_left, 0s, kMaxStartupAge);
-    return published_.segment -
-           std::min<SegmentNumber>(spare_time / segment_duration, published_.segment - published_.epoch);
+    const SegmentNumber segment = published_.segment - std::min<SegmentNumber>(spare_time / segment_duration,
+                                                                               published_.segment - published_.epoch);
+    const bool lacks_keyframe = keyframe_segment_ && (*keyframe_segment_ - segment) % 2 != 0;
+    return lacks_keyframe && segment < published_.segment ? segment + 1 : segment;
   };
   if (round_count > 0 && !has_small_senders(state) && std::ranges::none_of(state.senders, &Path::is_near_capacity)) {
     selection_time_ = now;
     if (!origin) fetcher_.set_latest_start_time(now + kMaxStartDelayBeforeOmission);
-    return find_oldest_segment(state.rtt);  // The fetcher leaves out those that it cannot complete.
+    // The fetcher leaves out those that it cannot complete.
+    return find_oldest_segment(has_preroll ? 2 * state.rtt + segment_duration / 4 - segment_duration : state.rtt);
   }
   // Without spare capacity, a late segment would delay the next, which counts as a skip if it fails.
   if (round_count >= (has_small_senders(state) ? 4 : 3)) return find_oldest_segment(kMinBufferWithoutSurplus);

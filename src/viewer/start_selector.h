@@ -27,8 +27,9 @@ class StartSelector {
   }
   // The last segment of the first stream that has ended since the first Welcome, or a later number before the next.
   [[nodiscard]] std::optional<SegmentNumber> find_missed_end() const { return missed_end_; }
-  // Returns std::nullopt if a later moment is better.
-  std::optional<SegmentNumber> select_first_segment(TimePoint now, const SegmentDescriptor& newest);
+  // Returns std::nullopt if a later moment is better. With `has_preroll`, the segment may be past its deadline.
+  std::optional<SegmentNumber> select_first_segment(TimePoint now, const SegmentDescriptor& newest,
+                                                    bool has_preroll = false);
   // Whether a viewer that has played nothing should omit the segment that is due, because it is behind with the next
   // ones, or a full pool has not admitted it.
   [[nodiscard]] bool is_premature(TimePoint now) const;
@@ -40,7 +41,8 @@ class StartSelector {
 
   Duration live_delay_;
   ViewerFetcher& fetcher_;
-  SegmentDescriptor published_;               // Of the newest commit.
+  SegmentDescriptor published_;                    // Of the newest commit.
+  std::optional<SegmentNumber> keyframe_segment_;  // Set if every second segment seems to begin with a keyframe.
   Duration resume_position_{};                // From where a viewer that joined in a pause of the input accounts, or 0.
   Commit initial_commit_;                     // In the first Welcome.
   Duration initial_commit_age_{};             // Since its publication, at that Welcome.

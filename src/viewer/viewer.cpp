@@ -27,7 +27,8 @@ Credential make_credential(const ViewerConfig& config, const ViewerToken& token)
 Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
     : config_(config),
       output_(output),
-      is_idle_(!config.token.credential.claims.covers_stream(config.token.stream_name)),
+      is_idle_(config.starts_idle ||
+               (config.token.stream_name.empty() && !config.token.credential.claims.covers_stream(""))),
       refusals_(config.token.credential.claims,
                 config.bootstrap_addresses.empty()
                     ? std::max(config.bootstrap_seeders.size(), config.websocket_urls.size())
@@ -45,7 +46,7 @@ Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
 
 std::unique_ptr<Playout> Viewer::make_playout() {
   return std::make_unique<Playout>(config_.live_delay, config_.token.content_secret, fetcher_, output_,
-                                   config_.outlives_stream);
+                                   config_.outlives_stream, config_.releases_early);
 }
 
 void Viewer::switch_stream(TimePoint now, std::string_view name) {

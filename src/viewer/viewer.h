@@ -13,7 +13,7 @@
 namespace braidcast {
 
 struct ViewerConfig {
-  // See select_stream. If it does not cover its stream, the viewer is idle until Viewer::switch_stream.
+  // See select_stream.
   ViewerToken token;
   Secret entropy{};  // Fresh for each viewer.
   std::vector<Endpoint> bootstrap_seeders;
@@ -28,6 +28,13 @@ struct ViewerConfig {
   bool outlives_stream = false;
   std::vector<WebSocketUrl> websocket_urls;    // The bootstrap seeders of Transport::kWebSocket.
   Transport transport = Transport::kDatagram;  // Until Viewer::select_transport.
+  // For a player that presents each segment at its deadline. It gets a segment as soon as that is complete and in
+  // order. The first ones may be preroll: they begin with a keyframe, may be past their deadlines, and do not count as
+  // played.
+  bool releases_early = false;
+  // It fetches nothing until Viewer::switch_stream. Implied if `token` neither selects a name nor covers the default
+  // stream.
+  bool starts_idle = false;
 };
 
 struct SenderStatistics {

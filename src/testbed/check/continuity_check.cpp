@@ -78,7 +78,8 @@ void ContinuityChecker::check_order(const ViewerRecord& viewer, const ViewerMedi
                                (previous->media.end_time - span.media.start_time) / 1ms),
                    boundary.allowance.ambiguity);
     } else if (!span.media.is_keyframe &&
-               (previous == nullptr || !timeline_.get_config().source.continues_loop(previous->media, span.media))) {
+               (previous == nullptr ? !viewer.continues_preroll
+                                    : !timeline_.get_config().source.continues_loop(previous->media, span.media))) {
       report_.violations.add_violation(
           Promise::kIntegrity, span.first->deadline,
           fmt::format("viewer {} started or resumed at segment {}, which has no leading keyframe", viewer.profile.index,

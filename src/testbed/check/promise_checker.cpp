@@ -208,7 +208,17 @@ struct RunSums {
   MetricSums unaffected;
   std::map<double, std::int64_t> reassignment_ms;
   std::map<double, std::int64_t> switch_ms;
+  std::map<std::string, std::map<double, std::int64_t>> start_ms;  // By the name of the diagnostic.
 };
+
+void add_start_times(const CheckConfig& config, const ViewerRecord& viewer, RunSums& sums) {
+  const std::string suffix = fmt::format("{}/{}", config.viewer_groups.at(viewer.profile.group_index).name,
+                                         viewer.profile.follows_switch ? "switch" : "join");
+  const RecordTime play_time = std::min(viewer.first_play_time, viewer.end_time);
+  ++sums.start_ms["first_played_segment_ms/" + suffix][(play_time - viewer.join_time).count()];
+  ++sums.start_ms["first_keyframe_ms/" + suffix]
+                 [(std::min(play_time, viewer.first_preroll_time) - viewer.join_time).count()];
+}
 
 void check_viewers(const RunTimeline& timeline, RunSums& sums, Report& report) {
   ContinuityChecker continuity(timeline, report);
@@ -232,6 +242,7 @@ void check_viewers(const RunTimeline& timeline, RunSums& sums, Report& report) {
     }
     if (viewer.profile.follows_switch)
       ++sums.switch_ms[(std::min(viewer.first_play_time, viewer.end_time) - viewer.join_time).count()];
+    if (outcome.segment_count > 0) add_start_times(timeline.get_config(), viewer, sums);
     for (MetricSums* each : {&sums.groups.at(viewer.profile.group_index), &sums.total, &stream})
       each->add_viewer(timeline, viewer, outcome, checked_count);
     add_unaffected_viewer(timeline, viewer, outcome, sums.unaffected);
@@ -285,6 +296,7 @@ Report check_promises(std::span<const CheckConfig> configs, RunRecords records) 
   if (config.observes_servers) add_server_diagnostics(timelines.front(), report);
   add_percentiles(report, "reassignment_beyond_rtt_ms", sums.reassignment_ms);
   add_percentiles(report, "switch_to_first_segment_ms", sums.switch_ms);
+  for (const auto& [name, samples] : sums.start_ms) add_percentiles(report, name, samples);
   add_traffic(streams.front(), sums.groups, sums.total);
 
   report.total = sums.total.compute_metrics(config.observes_servers);

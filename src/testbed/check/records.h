@@ -118,6 +118,7 @@ struct ViewerProfile {
   RecordTime path_rtt{};
   int stream_index = 0;  // Each switch begins another record.
   bool follows_switch = false;
+  bool releases_early = false;  // Its player presents the first segment at its deadline.
 };
 
 // Consecutive segment numbers.
@@ -173,6 +174,8 @@ struct ViewerRecord {
   RecordTime end_time{};
   RecordTime planned_end_time{};  // Later than `end_time` after a crash; what it missed counts as skipped.
   RecordTime first_play_time = kNoRecordTime;
+  RecordTime first_preroll_time = kNoRecordTime;
+  bool continues_preroll = false;  // Its preroll has all source bytes from a keyframe to its first played segment.
   RecordTime last_send_time{};
   std::vector<KnownSegment> known_segments;  // Ascending.
   std::vector<SegmentRun> played_runs;       // Ascending.

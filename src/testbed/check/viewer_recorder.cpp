@@ -122,7 +122,11 @@ void ViewerRecorder::record_sent(TrueTime time, const Burst& burst) {
 
 void ViewerRecorder::record_event(TrueTime time, const Event& event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
-    record_play(time, played->segment);
+    if (played->is_preroll && record_.played_runs.empty()) {
+      record_preroll(time, played->segment);
+    } else {
+      record_play(time, played->segment);
+    }
   } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
     record_.skips.push_back(
         {skipped->segment, to_record_time(time), skipped->reason, skipped->duration, get_last_played_segment()});
@@ -139,19 +143,37 @@ void ViewerRecorder::record_event(TrueTime time, const Event& event) {
   }
 }
 
+PlayedContentRecord& ViewerRecorder::record_content(TrueTime time, const Segment& segment) {
+  PlayedContentRecord& content = collector_.identify_content(record_.profile.stream_index, segment);
+  content.earliest_play_time = std::min(content.earliest_play_time, time);
+  if (const SegmentDescriptor& descriptor = segment.commit.descriptor; descriptor.epoch == clock_epoch_) {
+    content.estimated_deadline = std::min(content.estimated_deadline,
+                                          to_record_time(descriptor.ingest_time - clock_origin_ + config_.live_delay));
+  }
+  return content;
+}
+
+void ViewerRecorder::record_preroll(TrueTime time, const Segment& segment) {
+  record_.first_preroll_time = std::min(record_.first_preroll_time, to_record_time(time));
+  PlayedContentRecord& content = record_content(time, segment);
+  content.latest_play_time = std::max(content.latest_play_time, TrueTime{0});  // Preroll has no deadline.
+  const std::optional<MediaRange>& media = content.media;
+  preroll_media_ = media && (media->is_keyframe || continues_preroll(media)) ? media : std::nullopt;
+}
+
+bool ViewerRecorder::continues_preroll(const std::optional<MediaRange>& media) const {
+  return media && preroll_media_ && media->encoder == preroll_media_->encoder &&
+         media->start_time == preroll_media_->end_time;
+}
+
 void ViewerRecorder::record_play(TrueTime time, const Segment& segment) {
   ViolationLog& violations = collector_.get_records().violations;
   const SegmentNumber number = segment.commit.descriptor.segment;
   const RecordTime record_time = to_record_time(time);
 
-  PlayedContentRecord& content = collector_.identify_content(record_.profile.stream_index, segment);
+  PlayedContentRecord& content = record_content(time, segment);
   ++content.play_count;
-  content.earliest_play_time = std::min(content.earliest_play_time, time);
   content.latest_play_time = std::max(content.latest_play_time, time);
-  if (const SegmentDescriptor& descriptor = segment.commit.descriptor; descriptor.epoch == clock_epoch_) {
-    content.estimated_deadline = std::min(content.estimated_deadline,
-                                          to_record_time(descriptor.ingest_time - clock_origin_ + config_.live_delay));
-  }
   // check_promises compares `latest_play_time` with the source's own ingest time, in case the commit's is wrong.
   const Duration delay = time - (segment.commit.descriptor.ingest_time - config_.stream_clock_origin);
   if (config_.observes_servers && delay > config_.live_delay + config_.clock_tolerance) {
@@ -167,6 +189,7 @@ void ViewerRecorder::record_play(TrueTime time, const Segment& segment) {
                                          get_last_played_segment()));
     return;
   }
+  if (record_.played_runs.empty()) record_.continues_preroll = continues_preroll(content.media);
   extend_played_runs(record_time, number);
   record_.first_play_time = std::min(record_.first_play_time, record_time);
   totals_.played_bytes += segment.commit.media_size;
@@ -174,13 +197,13 @@ void ViewerRecorder::record_play(TrueTime time, const Segment& segment) {
 
   // In a loop, the bytes do not tell their media time.
   if (content.media && !content.media->is_empty() && !config_.source.overlaps_loop(*content.media))
-    record_stall(time, *content.media);
+    record_stall(time, *content.media, record_.profile.releases_early ? config_.live_delay - delay : kPlayerBuffer);
 }
 
 // A player's clock runs in media time, so a later ingest time or deadline does not spare it a stall.
-void ViewerRecorder::record_stall(TrueTime time, const MediaRange& media) {
+void ViewerRecorder::record_stall(TrueTime time, const MediaRange& media, Duration buffer_duration) {
   const Duration delay = time - std::chrono::floor<Duration>(media.start_time);
-  if (std::exchange(played_encoder_, media.encoder) != media.encoder) player_delay_ = delay + kPlayerBuffer;
+  if (std::exchange(played_encoder_, media.encoder) != media.encoder) player_delay_ = delay + buffer_duration;
   stall_duration_ += std::max(delay - player_delay_, Duration{0});
   player_delay_ = std::max(player_delay_, delay);
 }

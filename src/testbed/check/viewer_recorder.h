@@ -37,8 +37,11 @@ class ViewerRecorder {
   void record_media(RecordTime time, const Endpoint& sender);
   void record_existence(RecordTime time, SegmentNumber segment);
   void record_clock(TrueTime time, ByteView payload);
+  PlayedContentRecord& record_content(TrueTime time, const Segment& segment);
+  void record_preroll(TrueTime time, const Segment& segment);
+  [[nodiscard]] bool continues_preroll(const std::optional<MediaRange>& media) const;
   void record_play(TrueTime time, const Segment& segment);
-  void record_stall(TrueTime time, const MediaRange& media);
+  void record_stall(TrueTime time, const MediaRange& media, Duration buffer_duration);
   void extend_played_runs(RecordTime time, SegmentNumber segment);
   [[nodiscard]] SegmentNumber get_last_played_segment() const;
 
@@ -54,6 +57,7 @@ class ViewerRecorder {
   SegmentNumber clock_epoch_ = 0;
   StreamTime clock_origin_{};  // What that epoch's clock read at true time 0, by the least delayed recent reading.
   TrueTime clock_reading_time_{};
+  std::optional<MediaRange> preroll_media_;  // Of the last preroll segment, if a player can decode it.
   std::optional<std::uint64_t> played_encoder_;
   Duration player_delay_{};  // From media time to presentation, in a player with a 200 ms buffer.
   Duration stall_duration_{};

@@ -70,16 +70,16 @@ BRAIDCAST_SERIALIZE(HoldingRecord, segment, start_time, end_time, stream_index)
 BRAIDCAST_SERIALIZE(SeederRecord, profile, start_time, end_time, holdings, audit_count, refuted_claim_count,
                     sent_kilobytes, sent_bytes_by_peer_group, remote_packet_counts)
 BRAIDCAST_SERIALIZE(ViewerProfile, index, group_index, downlink_rate, loss, rtt, tcp_flow_count, path_loss, path_rtt,
-                    stream_index, follows_switch)
+                    stream_index, follows_switch, releases_early)
 BRAIDCAST_SERIALIZE(SegmentRun, first, count)
 BRAIDCAST_SERIALIZE(KnownSegment, segment, learn_time)
 BRAIDCAST_SERIALIZE(SkipRecord, segment, report_time, reason, duration, previous_played_segment)
 BRAIDCAST_SERIALIZE(GapRecord, segment, min_duration, max_duration, previous_played_segment)
 BRAIDCAST_SERIALIZE(SenderSpan, sender, first_time, last_time, reassign_time, packet_count)
 BRAIDCAST_SERIALIZE(TraceSample, start_time, sender, packet_count)
-BRAIDCAST_SERIALIZE(ViewerRecord, profile, join_time, end_time, planned_end_time, first_play_time, last_send_time,
-                    known_segments, played_runs, skips, gaps, sender_spans, trace, stall_duration, sender_change_count,
-                    tcp_share_ratio)
+BRAIDCAST_SERIALIZE(ViewerRecord, profile, join_time, end_time, planned_end_time, first_play_time, first_preroll_time,
+                    continues_preroll, last_send_time, known_segments, played_runs, skips, gaps, sender_spans, trace,
+                    stall_duration, sender_change_count, tcp_share_ratio)
 BRAIDCAST_SERIALIZE(GroupTotals, played_bytes, offered_bytes, active_sender_counts)
 BRAIDCAST_SERIALIZE(PlayedContentRecord, segment, epoch, media_sha256, earliest_play_time, latest_play_time, play_count,
                     late_play_count, previous_epoch_last_segment, estimated_deadline, media, is_end_of_stream,

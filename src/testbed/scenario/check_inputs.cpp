@@ -137,7 +137,8 @@ ViewerProfile make_viewer_profile(const World& world, NodeIndex viewer, Duration
           .path_loss = static_cast<float>(path.loss_ratio),
           .path_rtt = to_record_time(path.rtt),
           .stream_index = choice.stream_index,
-          .follows_switch = start_time == choice.start_time && start_time > node.join_time};
+          .follows_switch = start_time == choice.start_time && start_time > node.join_time,
+          .releases_early = world.get_scenario().viewers[node.group_index].releases_early};
 }
 
 FaultRecord make_fault_record(const World& world, const FaultSchedule& schedule, const FaultChange& change) {

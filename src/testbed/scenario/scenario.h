@@ -92,6 +92,7 @@ struct ViewerGroup {
   QueueType queue_type = QueueType::kDropTail;
   int tcp_flows = 0;
   ViewerTransport transport = ViewerTransport::kNative;
+  bool releases_early = false;
   std::string policy = "default";    // For parse_fetch_policy.
   std::vector<std::string> streams;  // Patterns. Empty for all streams.
   double zipf_exponent = 1;

@@ -105,6 +105,7 @@ ViewerGroup read_viewer_group(TableReader& reader, const Scenario& scenario, Tar
   read_trace_settings(reader, group);
   reader.read_value("tcp_flows", {0, 1000}, group.tcp_flows);
   group.transport = static_cast<ViewerTransport>(reader.read_choice("transport", kTransportNames));
+  reader.read_value("releases_early", group.releases_early);
   reader.read_value("policy", group.policy);
   try {
     parse_fetch_policy(group.policy);

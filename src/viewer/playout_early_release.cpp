@@ -1,0 +1,74 @@
+// The part of Playout that handles an entry before it is due. See journal/startup.md.
+#include "fetch/schedule/repair_policy.h"
+#include "viewer/playout.h"
+
+namespace braidcast {
+
+bool Playout::try_early_release(TimePoint now) {
+  const TimelineEntry& entry = timeline_.get_entries().front();
+  if (!reporter_.has_begun() && !reporter_.is_resuming() && entry.commit) {
+    if (!preroll_.is_continued_by(*entry.commit)) keyframe_gate_.record_break();
+    // Its download would only delay the first keyframe's.
+    if (!keyframe_gate_.can_play(entry.commit->flags)) {
+      timeline_.remove_first_entry(now);
+      return true;
+    }
+  }
+  if (!releases_early_ || !fetcher_.get_clock().is_confirmed_since(clock_check_time_)) return false;
+  if (!can_play_early(now)) return preroll_.is_active(now) && advance_preroll(now);
+  play_first_entry(now);
+  return true;
+}
+
+// Around a break, another publisher may yet supply better media, so those segments wait until they are due.
+bool Playout::can_play_early(TimePoint now) const {
+  const std::span<const TimelineEntry> entries = timeline_.get_stream_entries();
+  const TimelineEntry& entry = entries.front();
+  if (!entry.is_timed || entry.is_replaced || !entry.is_complete() || entries.size() < 2 ||
+      now >= entry.local_ingest_time + live_delay_ - ReleaseGuard::kMinDuration)
+    return false;
+  const Commit& commit = entry.commit.value();
+  const TimelineEntry& next = entries[1];
+  if (next.epoch != entry.epoch || !next.descriptor || next.descriptor->position != commit.get_end_position())
+    return false;
+  if (!reporter_.has_begun()) return can_end_preroll(now);
+  return reporter_.is_contiguous(entry) || (played_count_ == 0 && commit.descriptor.position == 0s);
+}
+
+// From the first played segment on, a late one is a skip.
+bool Playout::can_end_preroll(TimePoint now) const {
+  const FetchState& state = fetcher_.get_state();
+  TimePoint end_time = now;
+  for (const TimelineEntry& entry : timeline_.get_stream_entries()) {
+    const TimePoint deadline = entry.local_ingest_time + live_delay_;
+    if (entry.is_complete() || preroll_.extend_deadline(deadline) == deadline ||
+        entry.segment >= timeline_.get_newest().segment)
+      continue;
+    end_time += state.subscription.profile.get_segment_duration() / 2;
+    if (state.compute_round_count(end_time, deadline) <= kScarceRoundCount) return false;
+  }
+  return !start_selector_.is_premature(now);
+}
+
+bool Playout::advance_preroll(TimePoint now) {
+  TimelineEntry& entry = timeline_.get_entries().front();
+  const TimePoint deadline = entry.local_ingest_time + live_delay_;
+  const bool is_due = now >= deadline - ReleaseGuard::kMinDuration;
+  if (entry.is_timed && !entry.is_replaced && entry.is_complete()) {
+    if (!is_due) return false;
+    const Commit& commit = entry.commit.value();
+    keyframe_gate_.record_played(commit.flags);
+    output_.emit_event(PlayedEvent{{commit, std::move(entry.parts)}, preroll_.has_gap_before(commit), deadline, true});
+    preroll_.record_released(commit);
+  } else {
+    const Download* download = fetcher_.find_segment(entry.segment);
+    const TimePoint next_start_time = compute_blocking_deadline(now);
+    const bool is_abandoned = download == nullptr || download->is_abandoned;
+    if (next_start_time == kNever || (!is_abandoned && now < next_start_time - 2 * ReleaseGuard::kMinDuration))
+      return false;
+  }
+  timeline_.remove_first_entry(now);
+  return true;
+}
+
+}  // namespace braidcast
