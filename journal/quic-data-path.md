@@ -1,0 +1,117 @@
+# The seeder's QUIC data path
+
+## Problem
+
+With 8cdb8fd, a seeder core served 770 to 860 browsers on the match's links, against over 5,000 native viewers, and a session took 47 kB. ngtcp2 took a fifth of the
+time, mostly in cache misses on state that a sender of unreliable datagrams does not need. The seeder also wrote to ngtcp2's private structures.
+
+All figures are from real processes on one Emerald Rapids virtual machine that other work kept busy, with six seeders on one core
+(`bench/capacity.py`). Runs of one executable differ by up to 20%. Times are microseconds per viewer-second, from `perf`. No physical network card was measured.
+
+## Which part stays with ngtcp2
+
+| option | verdict |
+| --- | --- |
+| A flat path beside ngtcp2, for the common frames | The prototype. It copies packet numbers and keys to and from private structures, has two duplicate filters, and keeps all the memory. |
+| ngtcp2 until the session is established, then a handover | Not built. The public interface exports neither packet numbers nor stream offsets nor unacknowledged frames. |
+| ngtcp2 for Initial and Handshake packets only | Not built. Without 1-RTT keys it neither completes the handshake nor releases the peer's parameters, and two senders would share one amplification limit. |
+| **One own connection for all three packet number spaces** | Chosen. Streams need reassembly and retransmission anyway, and the handshake adds about 250 lines to those. |
+
+The price is about 2,000 lines of protocol code that anyone can reach without a token. TLS, the ciphers, transport parameters and Retry tokens remain with libraries. The client
+in `load` and in the tests remains ngtcp2, as an independent check. Memory is bounded by construction, so the counting allocator and its two limits are gone.
+QUIC version 2 is no longer accepted.
+
+## What each step gained
+
+One run per cell, with Chromium's acknowledgements: 52 a second on clean links, and 115 on the match's.
+
+| step | evidence | viewers per core, clean | match |
+| --- | --- | --- | --- |
+| 8cdb8fd, at 127 acknowledgements | | | 822 |
+| The flat connection, first version | `send_datagrams` took 30% of the core. | 1,175 | 952 |
+| `std::copy_n` for `std::ranges::copy`, which GCC 12 compiles to a loop over bytes here | | 1,885 | 1,350 |
+| Prefetching the sessions of a received batch, and one clock reading for it | User time outside the cipher fell from 252 to 211. | | 1,402 |
+| `MSG_ZEROCOPY` from reused slots | Sending and freeing fell from 136 to 78. | 2,428 | 1,615 |
+| Shared frames, with nonces and headers prepared ahead | The cipher, the copy and the QUIC code fell from 183 to 156. | 2,122 to 2,290, in a later pair | |
+| ACK_FREQUENCY, for Firefox | It sends 8 packets a second instead of about 110, which takes 30 in the kernel instead of about 210. | | 1,758 |
+
+Firefox gains less than that suggests. Its messages of ten packets make 56 sends a second, which take 206.
+
+A veth copies a `MSG_ZEROCOPY` message, and `splice` reports no completion after which ciphertext could be overwritten. The default therefore copies there.
+
+### Encrypting from shared packets
+
+A DATAGRAM frame puts two bytes before the packet, and the cipher needs one contiguous plaintext. In a loop with a constant nonce and header, the medians of 15 rounds were:
+
+| ns per packet | source in the L2 cache | 32 MB of source |
+| --- | --- | --- |
+| Direct | 106 | 160 |
+| Copied to a buffer in the L1 cache | 122 | 206 |
+| The library's scatter interface | 133 | 210 |
+| Copied to the output, and encrypted in place | 143 | 227 |
+
+I took the second row at first, since 16 ns is 1% of a viewer. In the seeder, the samples were instead on loads that follow the cipher's masked stores, or on its masked
+loads of a fresh nonce. Those defeat store forwarding, so each packet waited until the previous one had reached a cold output buffer.
+
+| attempt | result |
+| --- | --- |
+| Writing the nonce in place | The stall moved into the library's load of it. |
+| Shared frames, with all headers written to the output first | No gain: 2,126 and 2,244 against 2,194 and 2,267. The stall moved to the load of the next header, which the previous packet's last masked store covers. |
+| The same, with the headers in their own array until the end | 2,290 against 2,122. Kept. |
+| And `prefetchw` of the next packet's output | 2,292. Dropped. |
+
+## Receiving
+
+The kernel takes 1.9 us for each acknowledgement, which is a third of all time on the match's links. Two prototypes used an eBPF program to copy short QUIC packets into
+a BPF ring buffer, which the seeder read without a system call. One run each, on the match's links:
+
+| path | softirq | `recvmmsg` | viewers per core |
+| --- | --- | --- | --- |
+| UDP socket | 121 | 95 | 1,534, and 1,615 in an earlier run |
+| Socket filter | 144 | 10 | 1,797 |
+| tc ingress, one program for each of the six seeders | 114 | 11 | 1,761 |
+
+I expected tc to halve the softirq time, since it skips IP and UDP. It saved almost none. Both gain 10 to 15%, and neither was kept. They need `CAP_BPF` in a process that parses packets
+from anyone. tc also bypasses the firewall, and the filter makes each packet count as a drop of the socket. AF_XDP was not tried: it binds a socket to a queue of the card, and a session's thread is chosen by its connection ID.
+
+| other idea | result | why not |
+| --- | --- | --- |
+| A `max_ack_delay` of 500 ms instead of 25, so that the seeder's acknowledgements join its bursts | 14.7 messages instead of 20.4, and 1,646 viewers | The client adds it to its probe timeout, so a lost `CONNECT` would delay a join by that much. |
+| Discarding short packets unread | Not built. | Size does not tell an acknowledgement from a request, a probe or a close. |
+
+## Result
+
+Medians and ranges of three alternating runs of e2c9cae, with `--backend zero-copy`:
+
+| case | viewers per core | ratio | target | skipped |
+| --- | --- | --- | --- | --- |
+| `--systems braidcast-match --load-arguments=--webtransport`, 8cdb8fd, 67% busy | 837 (786 to 849) | | | 0 of 28,578 |
+| The same with the flat connection, 67% busy | 1,483 (1,409 to 1,505) | 1.8 | 2.5 | 0 of 50,702 |
+| The same in an earlier series, 82% busy | 1,486 (1,359 to 1,524) | | | 2,124 of 61,426 |
+| `--systems chromium-clean`, one thread, 150 viewers | 703 (689 to 814) | | | 0 of 7,560 |
+| Eight threads, 1,200 viewers | 812 (793 to 1,057) | 9.2 | 7 | 0 of 58,139 |
+
+The skips at 82% were not traced; seeders admit no new viewer above 80%. The threads were only a fifth busy, for lack of cores for more viewers. That comparison shows no contention, but says little about full load.
+
+**The target of 2.5 is missed.** It allows 480 us, and a profile gave 640: 232 for receiving in the kernel, 136 for the cipher, 112 for the seeder and its timers, 71 for sending, 65 for the QUIC code and
+20 for wakeups. The two rejected options together would save about 120.
+
+A saturated loop that only encrypts, sends and receives took 158 and 228 us at 50 and 120 acknowledgements. With a native viewer's 50 and 68 us of user time, the roofline is 4,800 and 3,400 viewers.
+Chromium's 2,290 and 1,615 are 48% of it, against a target of 70%. Six paced seeders pay about twice as much as the loop for the same cipher and system calls, probably because their caches are cold.
+
+A session takes 4.9 kB of heap in the tunnel, or 11 kB with OpenSSL's contexts. In `bench/joins.py`, 200, 600 and 1,200 joins added 8.4, 11.5 and 16.2 MB of resident memory, which is 7.8 kB for each further join.
+I first blamed that benchmark's mean of 13 kB on aligned allocations. Without the alignment it was the same.
+
+## Native viewers
+
+A profile showed cache misses in `receive_request` that 8cdb8fd does not have. Wire version 4 had moved the connection ID, and `prefetch_connections` still read the old offset, so it prefetched nothing.
+That cost about 2 us of 130, and is fixed. Before the fix, three alternating runs on clean links gave 6,109 (5,938 to 7,551) against 7,336 (6,909 to 7,590) for 8cdb8fd.
+
+## Checks
+
+- Chromium and Firefox pass the browser tests, with kills, outages and restarts at 10% loss. Firefox 140 played 19 segments in 20 s.
+- aioquic carried a page's four sessions for 30 s, with 80 key updates and changes of the connection ID. It played 31 segments, skipped none and lost no session.
+- The unit tests pass under QEMU as a Haswell, which has no VAES, and as a Nehalem, which takes the OpenSSL code that Arm takes. No Arm processor was tried.
+- The fuzz targets `quic` and `quic_initial` ran 147,000 and 929,000 inputs without a finding.
+
+A review found that a message which the kernel refuses may still take a `MSG_ZEROCOPY` ID. Slots would then have been reused one message early. The arena now reads the completions after each refusal.
