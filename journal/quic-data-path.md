@@ -106,6 +106,7 @@ I first blamed that benchmark's mean of 13 kB on aligned allocations. Without th
 
 A profile showed cache misses in `receive_request` that 8cdb8fd does not have. Wire version 4 had moved the connection ID, and `prefetch_connections` still read the old offset, so it prefetched nothing.
 That cost about 2 us of 130, and is fixed. Before the fix, three alternating runs on clean links gave 6,109 (5,938 to 7,551) against 7,336 (6,909 to 7,590) for 8cdb8fd.
+After it, they gave 7,513 (7,481 to 7,692) against 7,437 (6,619 to 8,297), or 4.7% less by process time. The smaller packets explain up to 4.5%. Both series vary by more than that, and by more than the fix can gain.
 
 ## Checks
 
