@@ -81,3 +81,6 @@ The search is the stronger tool.
 No scenario has an unreported loss. Seeds 900875 and 900977 repeat media, and 900558 and 900977 report a false bound. Another 37 have a
 defect on an input that counts as ambiguous. 44 break `recovery`, 18 `deadline` and 10 `live_edge`, which were not traced.
 In ten, later media has lower numbers.
+
+The excuses for whole iterations and for a delay that nothing shows have since been removed: see [unknown-lag.md](unknown-lag.md). The model now
+checks every pair of commits on a loop with an undeclared delay too.

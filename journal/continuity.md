@@ -15,20 +15,14 @@ exact without options, including a copy up to 12 s late. (3) A late copy repeats
 estimate. `position_error` sums the uncertainty of every gap before a segment, so the difference between two commits bounds all that lies
 between them, however many breaks a viewer has missed. Bounds on each break alone would be lost with that break's commits.
 
-**Three pure functions decide.** `update_lock`, with `restrict_lock_to_loop`, says where the input has a run and how well that is known:
-
-| evidence | observation | successor |
-| --- | --- | --- |
-| proven | one match in a covered window of 750 ms or 12 s | same run |
-| tentative | the window is not covered | next byte, new run, gap from 0 to the lag plus 750 ms |
-| delayed | the covered window has no match, and one lies outside | the same, plus 12 s |
-| ambiguous | several lie outside, or the stream loops | after the latest iteration that fits |
+**Pure functions decide.** `update_lock` says where the input has a run and how well that is known, and `limit_lag` how late a copy can still be.
+[unknown-lag.md](unknown-lag.md) has their rules. The sections below on gains and failures describe the first version, which had one alignment per lock.
 
 `measure_unproven_gap` bounds a break without a lock, and `classify_transition` applies the signed result at each viewer. `StreamTracker` folds
 `update_lock` over the known commits again at each update, because input arrives after the commits that it explains. Only a proof is final.
 
 **The unproven continuation** reconciles requirements 1 to 3. A restart on a copy that is 7 s late and a restart on a 7 s loop deliver the same bytes at
-the same times. Both continue at the next byte under a new run. The digests chain, so no decoder needs a keyframe, and the gap is 0 to 7.75 s.
+the same times. Both continue at the next byte under a new run. The digests chain, so no decoder needs a keyframe, and the gap begins at 0.
 
 **Files** need no search: the run's offset is the file's, and one seek and one digest decide. The run of a file that begins a stream derives
 from its fingerprint and the broadcast ID or the previous stream, so publishers without contact agree on it.
@@ -113,14 +107,7 @@ timestamps, so the next suspect is a loop that no commit has shown yet, whose ti
 ## Histories that cannot be told apart
 
 - **A delay of whole iterations.** Both standbys get the same bytes at the same times; `UndeclaredDelayOfOneIterationGivesTheSameCommits` shows equal commits.
-  Signed RTP sequence numbers would separate them.
+  Signed RTP sequence numbers would separate them. Both now omit the lag of the latest iteration.
 - **Numbers after a restart without state, with an earlier clock.** The publisher's state, seeders and clock equal those of a first start.
 - **Numbers in a split.** Each side observes what it would if the other had failed, and then it must publish. A majority rule would stop a match that loses its larger site.
 - **A late segment, and the status after a split.** The same commits are played by one viewer and skipped by another, so the status says "late", or speaks for one side.
-
-## Open
-
-About one scenario in 200 of the search still repeats media. Of nine from seeds 50001 to 52000, seven have an undeclared delay of over 7 s on a feed without usable
-timestamps: a loop, filler or a still picture. There, a successor or a viewer that has compared no bytes trusts the declared delay. A guard of 12 s
-removed few such repeats (see above), and costs every plain restart on a slate 12 s. Signed RTP sequence numbers would cost nothing. The other two are a
-second of constant filler after two splits, and 233 ms of another encoder's pictures after a stall. `kEpochStride` still counts segments.

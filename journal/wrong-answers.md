@@ -1,14 +1,14 @@
 # The wrong answers of 0.3.0, and what became of each
 
 Version 0.3.0 had 57 recorded bugs that lost data or answered wrongly (A1 to A57), and a review found eleven more (W1 to W11).
-A model that wrote none of the fixes checked that each test below exists and covers its bug, and judged each proof.
+A model that wrote none of the fixes checked that each test below exists and covers its bug, and judged each proof. Rows A3, A4, A14, A20, A24, A31, A32 and A35 have changed since.
 
 | outcome | meaning | A rows | W rows |
 | --- | --- | --- | --- |
 | Fixed | The answer is right. | 26 | 11 |
-| Reported | The loss remains, and an event states it with true bounds. | 9 | 0 |
-| Ambiguous | Two histories give the same observations and need different answers. "Argued" means that no test compares the two. | 15 | 0 |
-| Open | Some case is still wrong without such a proof, even if the recorded case is fixed. | 7 | 0 |
+| Reported | The loss remains, and an event states it with true bounds. | 12 | 0 |
+| Ambiguous | Two histories give the same observations and need different answers. "Argued" means that no test compares the two. | 16 | 0 |
+| Open | Some case is still wrong without such a proof, even if the recorded case is fixed. | 3 | 0 |
 
 A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms`. Tests whose names have `KnownIssue` are expected failures.
 [weakened-tests.md](weakened-tests.md#the-continuity-redesign) lists what the fixes made worse.
@@ -18,8 +18,8 @@ A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms
 | --- | --- | --- | --- |
 | A1 | A sender's reconnection on a loop omits an iteration without a report. | Reported | The iteration is still omitted, because a copy that is one iteration late sends the same datagrams. Until the loop has repeated once, the estimate is 0 and only the bounds are right. `ReconnectionEqualsACopyThatIsOneIterationLateAndIsReported` |
 | A2 | An outage of a loop is reported without its whole iterations. | Fixed | `OutageIncludesItsWholeIterations` |
-| A3 | A publisher's restart on a loop omits an iteration without a report. | Open | If all servers restart too, a segment can have no `skipped` event, or a late one: `KnownIssueLastSegmentBeforeARestartOnALoopIsNotReported`, `KnownIssueSegmentOfASuccessorsBacklogIsReportedLate`. The recorded case is reported, with a skipped sum within 100 ms. In the first iteration, only the bounds are right. `RestartOnALoopedFeedReportsWhatItOmits` |
-| A4 | A lagging standby on a loop repeats or omits an iteration. | Open | An undeclared delay can still repeat media, even without a fault, or give false bounds: `KnownIssueLateCopyOfALoopRepeatsAnIterationAtATakeover`, `KnownIssueLateCopyOfALoopRepeatsMediaAtTheEndOfTheStream`, `KnownIssueLateCopyOfALoopHasAFalseBoundAfterASplit`. A declared delay is exact: `DeclaredDelayOfWholeIterationsKeepsTheIteration`. An undeclared one is usually reported: `StandbyWithAnUndeclaredDelayOnALoopRepeatsNothingAndReportsTrueBounds`. Within 750 ms of whole iterations it is ambiguous, and repeats them **without an event**: `UndeclaredDelayOfOneIterationGivesTheSameCommits` |
+| A3 | A publisher's restart on a loop omits an iteration without a report. | Reported | The skipped sum is within 100 ms. In the first iteration, only the bounds are right. `RestartOnALoopedFeedReportsWhatItOmits`, `LastSegmentBeforeARestartOnALoopIsReported`, `SegmentAfterTwoRestartsOnALoopIsReportedInTime` |
+| A4 | A lagging standby on a loop repeats or omits an iteration. | Reported | A declared delay is exact: `DeclaredDelayOfWholeIterationsKeepsTheIteration`. An undeclared one costs a reported omission: `NoUndeclaredDelayRepeatsALoop` and the rest of `ContinuitySeedTest`. An early copy in a loop's first iteration is ambiguous: `AmbiguitiesOfTheCheckerGiveTheSameCommits` |
 | A5 | A new publisher discards a clip that is sent again within 12 s. | Reported | The input is also that of a copy 11 s late, and the bounds cover both. `OmissionOfAClipThatIsSentAgainWithinTheLagOfACopyIsReported` |
 | A6 | A clip that is sent again without its first datagram is discarded. | Reported | Its datagrams are those of a late copy. `SenderThatStartsAtTheRestartRepeatsNothingAndIsReported`, `RestartWithTheSameClipOmitsAndReportsWhatWasPublished` |
 | A7 | A late copy that begins at an encoder restart repeats media. | Fixed | `SenderThatStartsAtTheRestartRepeatsNothingAndIsReported` |
@@ -29,28 +29,28 @@ A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms
 | A11 | A restart on a very late copy overstates the gap. | Ambiguous | Proof: `CopyThatLagsByTheWholeStreamAndRestartedEncoderGiveTheSameObservations`. Bounds: `BoundsCoverACopyThatLagsByTheWholeStreamAndARestartedEncoder` |
 | A12 | A takeover in an opening still picture repeats it. | Fixed | `TakeoverInAnInitialStillPictureContinuesTheRun` |
 | A13 | The publishers of a slide-show file alternate and repeat media. | Fixed | `test_file_of_still_pictures_causes_no_takeover` |
-| A14 | An encoder restart in a video pause is not reported. | Fixed | `EncoderRestartDuringAPauseIsReported` |
+| A14 | An encoder restart in a video pause is not reported. | Reported | `EncoderRestartDuringAPauseIsReported`. On real processes, the estimate is 6,763 ms for 7 s. |
 | A15 | A skip early in a video pause is 2 s off. | Fixed | `EachSegmentOfAPauseHasTheDurationOfItsOwnMedia` |
 | A16 | The gap of an outage early in a pause includes played audio. | Fixed | `GapEarlyInAPauseExcludesTheAudioBeforeIt` |
 | A17 | An outage later in a pause is understated. | Fixed | `OutageDuringAPauseIncludesTheOffsetOfTheAudio` |
 | A18 | A publisher that starts in a pause counts it twice. | Fixed | `JoinBeforeADelayedKeyframeCountsThatPauseOnce` |
 | A19 | Audio bursts nearly double the media time. | Fixed | `AudioBurstsDoNotLengthenTheMediaTime` |
-| A20 | A timestamp jump after a pause counts as media. | Open | A jump of up to 1 s still counts, although arrival times show it: `KnownIssueTimestampJumpOfUnderASecondCountsAsMedia`. Larger ones are fixed: `ForwardTimestampJumpAtTheEndOfAPauseIsNotCounted` |
+| A20 | A timestamp jump after a pause counts as media. | Ambiguous | A jump of up to 1 s: `TimestampJumpOfUnderASecondEqualsAPauseOnAPathThatCatchesUp`. Larger ones are fixed: `ForwardTimestampJumpAtTheEndOfAPauseIsNotCounted` |
 | A21 | A restart of all servers and viewers repeats a file. | Fixed | A checkpoint holds for 10 minutes, or at any age for a named broadcast. `RestartOfAllServersAndViewersContinuesAFileFromItsCheckpoint` |
 | A22 | A recorder reports a false skip before a file that starts over. | Fixed | `FileThatStartsOverIsAnUnknownGapAndNoSkip` |
 | A23 | Servers that restart without state repeat a file. | Fixed | Viewers drop the offsets that they have played. `ImmediateRestartOfAllServersWithoutStatePlaysAFileOnce` |
-| A24 | Restarted servers repeat a later live copy. | Open | It can still repeat if its delay is undeclared and its timestamps stop or loop: `KnownIssueLateCopyOfAStillPictureRepeatsMediaAfterBothPublishersRestart`, `KnownIssueLateCopyOfALoopRepeatsMediaAfterARestartOfAllServers`. A regular feed is fixed: `ImmediateRestartOfAllServersRepeatsNothingOfALaterLiveCopy` |
+| A24 | Restarted servers repeat a later live copy. | Fixed | `ImmediateRestartOfAllServersRepeatsNothingOfALaterLiveCopy`, `LateCopyOfAStillPictureRepeatsNothingAfterBothPublishersRestart`, `LateCopyOfALoopRepeatsNothingAfterARestartOfAllServers` |
 | A25 | A stale recorder removes the start of the next stream. | Fixed | `SeedersReplaceAStaleRecordersCommitWithTheSavedEnd`. If no server has state, it is ambiguous: `WithoutAnyStateAnEndedAndAnInterruptedStreamGiveTheSameCommits` |
 | A26 | A restart before a file's first commit reports the downtime as skipped. | Fixed | The announced segment is still reported at its deadline, and its media then plays. `RestartBeforeTheFirstCommitOfAFileIsNoGap` |
 | A27 | A publisher that returns after 30 s repeats an ended stream. | Fixed | `FinalCommitIdentifiesAWhollyMissedFile` |
 | A28 | A viewer that misses a pool restart and a whole stream does not report the rest of its own. | Reported | The gap has no maximum, and the skip is marked as an estimate. `RestOfAStreamIsUnknownAfterARestartAndAnotherEnd` |
 | A29 | A viewer that misses an end and a pool restart reports the idle time as a gap. | Reported | The bounds are true without any state: `IdleTimeAfterAnUnknownEndIsNotCertainlyMissing`. With a known end, the sum is exact: `GapOverAnEndOmitsTheIdleTime` |
 | A30 | A waiting viewer that is cut off does not report the media between two input gaps. | Fixed | `ViewerThatWaitedInAPauseAccountsForTheMediaBetweenLaterPauses` |
-| A31 | Numbers decrease after a restart without state and with an earlier clock. | Ambiguous | Until a viewer reports, the publisher's state, seeders and clock are those of a first start (argued). `EachViewersNumbersAscendAfterAllServersRestartWithAClockThatIsBehind` |
-| A32 | A short last segment is reported as 1 s. | Ambiguous | Segments of 320 ms and 1 s have one descriptor, and the report is due before the commit (argued). It is marked, and a later gap is exact. `ReportBeforeTheCommitIsMarkedAsAnEstimate` |
+| A31 | Numbers decrease after a restart without state and with an earlier clock. | Ambiguous | Until a viewer reports, the publisher's state, seeders and clock are those of a first start: `NumbersAfterARestartWithoutStateAreTheSameForAnyClockOfThePredecessor`, `EachViewersNumbersAscendAfterAllServersRestartWithAClockThatIsBehind` |
+| A32 | A short last segment is reported as 1 s. | Ambiguous | Segments of 320 ms and 1 s have one descriptor, and the report is due before the commit: `ShortLastSegmentAndAWholeOneHaveTheSameDescriptor`. It is marked, and a later gap is exact. `ReportBeforeTheCommitIsMarkedAsAnEstimate` |
 | A33 | Viewers repeat media if both sides of a split began the stream. | Fixed | `SidesThatJoinedTheFeedAtDifferentPointsRepeatNothing`, `CopyThatPrecedesAllKnownSegmentsIsNotRepeated`, `LaggingTimelineWithOtherPositionsRepeatsNothing`, `LateCopyOfALoopWithoutTimestampsRepeatsNothing`. A loop costs an omission, and only its bounds are right: one run on real processes reported 12.8 s for 6 s. |
 | A34 | Viewers understate the gap in such a split. | Fixed | The change of sides costs one more segment. `GapBeforeALeadingTimelineIsMeasuredByItsTimestamps` |
-| A35 | A split publishes later media under lower numbers. | Ambiguous | Each side observes what it would if the other had failed, and must then publish (argued). `EachViewersNumbersAscendAlthoughThoseOfTheTwoSidesInterleave` |
+| A35 | A split publishes later media under lower numbers. | Ambiguous | Each side observes what it would if the other had failed, and must then publish: `SplitAndFailureOfTheOtherSideGiveTheSameNumbers`, `EachViewersNumbersAscendAlthoughThoseOfTheTwoSidesInterleave` |
 | A36 | `publish` exits with 1 for a late segment that viewers played. | Ambiguous | Proof: `SameLateCommitIsPlayedOrSkippedDependingOnTheViewer`. Status 3 now means late: `ShortOutageHasTheLateStatusUnlessViewersPlayEverything` |
 | A37 | It exits with an error for media that the other side of a split published. | Ambiguous | The histories differ only in the viewer's side: `ViewerOnTheStandbysSideOfASplitSkipsWhatOnlyTheOtherSidePublished`, `StatusAfterASplitIsThatOfThePublishersOwnSide` |
 | A38 | It exits with 0 despite a gap over 30 s old. | Fixed | `PrimaryWithoutACommitFailsAfterAGapOver30SecondsBeforeItsReturn` |

@@ -101,7 +101,7 @@ class ContinuityScenarioGenerator(ScenarioGenerator):
 
 
 class LateCopyScenarioGenerator(ContinuityScenarioGenerator):
-    """Every standby has a copy with an undeclared delay of up to 12 s, which on half of the loops is whole iterations."""
+    """Every standby has an undeclared delay of up to 12 s, which on half of the loops is whole iterations."""
 
     def generate_publisher(self) -> Table:
         return {"site": SITES[0], "input_queue_s": self.random.choice([0, 8]), "keeps_state": self.draw_flag(0.5),

@@ -180,6 +180,28 @@ def test_declared_delay_keeps_a_late_standby_in_the_iteration_of_a_loop(deployme
     assert viewer.output_path.read_bytes() == media
 
 
+def test_undeclared_delay_of_one_iteration_is_omitted_and_reported(deployment):
+    iteration = encode_media(2)
+    media = iteration * 12
+    standby_address = allocate_address()
+    deployment.start_seeders(4, "--publisher", f"{deployment.publisher_address},{standby_address}")
+    primary = Feed(deployment, "srt")
+    standby = Feed(deployment, "srt", "--standby", address=standby_address)
+    primary.publisher.wait_for_log("publishing with")
+    viewer = deployment.start_viewer()
+    primary.start_sending(media, 24, 0.5)
+    standby.start_sending(media, 24, 2.7)
+    primary.publisher.wait_for_events("published", 7)
+    primary.publisher.kill()
+    wait_until(lambda: len(viewer.read_events("played")) >= 10, "the standby's media", timeout_s=40)
+    # The standby has the next byte only 2.2 s after the primary, so an earlier segment repeats media.
+    last, first = primary.publisher.read_events("published")[-1], standby.publisher.read_events("published")[0]
+    missing_ms = first["ingest_time_ms"] - last["ingest_time_ms"] - last["duration_ms"] - 2200
+    [gap] = viewer.read_events("gap")
+    assert gap["min_duration_ms"] <= missing_ms <= gap["max_duration_ms"]
+    assert "--feed-delay-ms" in standby.publisher.read_log()
+
+
 def test_restart_of_all_servers_continues_a_named_file_and_never_repeats_it(deployment, tmp_path):
     path = tmp_path / "input.ts"
     path.write_bytes(encode_media(5))

@@ -54,6 +54,20 @@ TEST(SplitTest, EachViewersNumbersAscendAlthoughThoseOfTheTwoSidesInterleave) {
   expect_ordered_playback(result);
 }
 
+// The side with the lower epoch must publish if the other has failed, and has no record of it in either history.
+TEST(SplitTest, SplitAndFailureOfTheOtherSideGiveTheSameNumbers) {
+  const auto simulate_fault = [](std::string_view action) {
+    return simulate_sites(fmt::format(R"({{action = "{}", target = "west", at_s = 6.1}},
+        {{action = "partition", target = "home", count = "all", at_s = 6, duration_s = 8}})",
+                                      action));
+  };
+  const SimulationResult split = simulate_fault("split");
+  const auto segments = split.list_published_segments(0, 13s);
+  ASSERT_GT(segments.size(), 10U);
+  EXPECT_EQ(segments, simulate_fault("kill").list_published_segments(0, 13s));
+  EXPECT_LT(segments.back().first, split.list_published_segments(1, 13s).at(0).first);
+}
+
 std::int64_t count_recovery_violations(int seed, std::string_view viewer_keys, std::string_view faults) {
   const SimulationResult result = simulate_scenario(fmt::format(R"(seed = {}
       duration_s = 36

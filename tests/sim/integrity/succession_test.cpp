@@ -933,6 +933,17 @@ TEST(SuccessionTest, AmbiguitiesOfTheCheckerGiveTheSameCommits) {
             list_commits(primary, {.start_time = 14s, .lag = 14s, .input_duration = 40s}, 9));
 }
 
+// A viewer that has only the descriptor at the deadline must report one duration for both.
+TEST(SuccessionTest, ShortLastSegmentAndAWholeOneHaveTheSameDescriptor) {
+  const auto find_commit = [](Duration input_duration) {
+    return simulate_succession({{{.kind = kPipe, .input_duration = input_duration}}}).commits.at(5);
+  };
+  const Commit short_commit = find_commit(5320ms);
+  const Commit whole_commit = find_commit(8s);
+  EXPECT_EQ(short_commit.descriptor, whole_commit.descriptor);
+  EXPECT_EQ(whole_commit.duration - short_commit.duration, 680ms);
+}
+
 TEST(SuccessionTest, StandbyThatJoinsALoopAtAnyPointLosesNothing) {
   for (Duration start_time = 17s; start_time < 19s; start_time += 160ms) {
     const SuccessionResult result = simulate_late_standby_on_loop(6s, start_time, 0s, 0s);

@@ -271,6 +271,19 @@ TEST(GapReportTest, EachViewersNumbersAscendAfterAllServersRestartWithAClockThat
   expect_ordered_playback(result);
 }
 
+// The predecessor's clock can be ahead by any amount, so no number is above its numbers in all of these histories.
+TEST(GapReportTest, NumbersAfterARestartWithoutStateAreTheSameForAnyClockOfThePredecessor) {
+  const std::string faults = format_fault("kill", "east", 8.5, 60) + format_fault("kill", "west", 8.5, 1) +
+                             R"({action = "partition", target = "home", count = "all", at_s = 8.5, duration_s = 7},)";
+  const auto list_segments = [&](Duration clock_lead) {
+    return simulate_scenario(make_site_scenario(kStandby, faults, 1), {.publisher_clock_leads = {clock_lead, 0s}})
+        .list_published_segments(1, 15s);
+  };
+  const auto segments = list_segments(0s);
+  EXPECT_FALSE(segments.empty());
+  EXPECT_EQ(segments, list_segments(60s));
+}
+
 TEST(GapReportTest, RestartOfAllServersIsReportedExactlyAndUnderAscendingNumbers) {
   for (int seed = 1; seed <= get_seed_count(3); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));

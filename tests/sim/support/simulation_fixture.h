@@ -25,6 +25,16 @@ struct SimulationResult {
     }
     return matches;
   }
+
+  // The numbers and digests of what publisher `index` has published before `end_time`.
+  [[nodiscard]] std::vector<std::pair<SegmentNumber, MediaDigest>> list_published_segments(NodeIndex index,
+                                                                                           TrueTime end_time) const {
+    std::vector<std::pair<SegmentNumber, MediaDigest>> segments;
+    for (const auto& [time, event] : find_events<PublishedEvent>(world.get_publishers().begin + index)) {
+      if (time < end_time) segments.emplace_back(event.commit.descriptor.segment, event.commit.digest);
+    }
+    return segments;
+  }
 };
 
 inline SimulationResult simulate_scenario(Scenario scenario, SimulationOptions options = {}) {

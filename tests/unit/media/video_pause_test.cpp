@@ -1,6 +1,5 @@
 // The media time of a video pause with continuing audio must be counted exactly once.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "media/ts/segmenter.h"
 #include "segment_recorder.h"
@@ -277,14 +276,20 @@ TEST(VideoPauseTest, ForwardTimestampJumpAtTheEndOfAPauseIsNotCounted) {
   }
 }
 
-// Expected failure: a step of up to 1 s counts as media, although the arrival times show that no time has passed.
-TEST(VideoPauseTest, KnownIssueTimestampJumpOfUnderASecondCountsAsMedia) {
-  std::vector<PacketRun> runs;
-  Clip{.duration = 9s, .video_duration = 4s}.append_runs(runs);
-  Clip{.start_time = 9s, .origin = 109s + 800ms}.append_runs(runs);
-  const double duration_s = sum_seconds(cut_runs(runs));
-  EXPECT_LT(duration_s, 21.9);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(duration_s, 21, 0.1), "duration_s");
+// One source jumps by 800 ms. The other holds a picture for that long, while the delay of its path falls by as much.
+TEST(VideoPauseTest, TimestampJumpOfUnderASecondEqualsAPauseOnAPathThatCatchesUp) {
+  constexpr Duration kStep = 800ms;
+  std::vector<PacketRun> jump_runs;
+  Clip{.duration = 9s, .video_duration = 4s}.append_runs(jump_runs);
+  std::vector<PacketRun> pause_runs = jump_runs;
+  Clip{.start_time = 9s, .origin = 109s + kStep}.append_runs(jump_runs);
+  for (PacketRun& run : jump_runs) run.ingest_time += kStep;
+  for (PacketRun& run : pause_runs) run.ingest_time += kStep;
+  Clip{.start_time = 9s + kStep, .origin = 109s + kStep}.append_runs(pause_runs);
+  EXPECT_TRUE(std::ranges::equal(jump_runs, pause_runs, [](const PacketRun& left, const PacketRun& right) {
+    return left.ingest_time == right.ingest_time && left.packets == right.packets;
+  }));
+  EXPECT_NEAR(sum_seconds(cut_runs(pause_runs)), 21.8, 0.1);
 }
 
 // ffmpeg's muxer emits the queued video once the audio is `max_interleave_delta` ahead of it.

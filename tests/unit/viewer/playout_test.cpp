@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "unit/viewer/playout_fixture.h"
 
