@@ -25,13 +25,13 @@ struct alignas(kCacheLineSize) Connection {
   JobPriority job_priority = JobPriority::kSpareCopy;  // As JobSchedule::priority.
   std::uint8_t viewer_limit = 0;
   StreamIndex stream_index = 0;
+  std::uint8_t proven_part_index = 0;
+  bool is_blocked = false;  // By FlowControl.
   ReportTotals report_totals;
   std::uint32_t status_sequence = 0;
   std::uint32_t corruption_report_sequence = 0;
   // From `open_time` to ViewerActivity::activity_start_time. A TimePoint would take another cache line.
   std::chrono::duration<std::uint32_t, std::milli> activity_start_offset{};
-  std::uint8_t proven_part_index = 0;
-  bool is_blocked = false;  // By FlowControl.
   TimePoint corruption_report_time = kDistantPast;
   std::uint32_t report_interval = 0;  // For CapacityEstimator::add_report.
   std::uint32_t viewer_id = 0;

@@ -1,0 +1,78 @@
+# No repeat for any undeclared delay
+
+## Problem
+
+About one scenario in 250 of `--ranges continuity` repeated media or had a false bound, and the checker excused nine times as many. On real processes, a
+standby 2.2 s late on a 2 s loop repeated an iteration without an event. Fixing seeds one by one had not lowered the rate, nor had a flat tolerance
+of 12 s ([continuity.md](continuity.md)).
+
+The excuse was wrong. Two histories with equal observations excuse a defect only if no answer is right for both. Omitting 12 s and reporting that
+is right for a late copy and for a punctual one.
+
+## Invariant
+
+**A lag is possible until something refutes it, and each decision holds for every possible lag.** Four things narrow the range of 12.75 s in both directions:
+
+| evidence | effect |
+| --- | --- |
+| A declared delay, which the commit now flags | 750 ms around it. The default of 0 is no declaration. |
+| An exact lock | 750 ms around its lag, for that epoch. |
+| A comparison without a match | Each commit's search refutes the lags that it has covered. `limit_lag` folds these from the oldest commit on. |
+| Regular timestamps | They would show a late copy. The commit flags 12.75 s after any jump or stop, because a successor or viewer may know only that one commit. |
+
+A lock is the set of alignments that no comparison has refuted, as in `RepeatFilter`. It is exact only while there is one. That replaced
+`restrict_lock_to_loop`, the loop's period, the evidence "delayed" and "ambiguous", and three rules for the end of a loop. A match near the
+expected time is provisional for 25.5 s, so the second iteration revokes a lock from the first. That was the silent repeat.
+
+## What each step gained
+
+Simulated. `--ranges copies` is new: every standby has an undeclared delay of up to 12 s, and on half of the loops it is whole iterations. The checker no
+longer excuses any repetition within 12 s.
+
+| step | ranges and seeds | repeats | false bounds |
+| --- | --- | --- | --- |
+| Before, with the old excuses for 18 more scenarios within 12 s | continuity 900001 to 901000 | 2 | 2 |
+| Alignment sets, refuted lags and the two flags | the same | 1 | 0 |
+| | copies 1 to 1000 | 5 | 1 |
+| A proof covers 12.75 s, not 12 s; a cold break with other timestamps is irregular | continuity 900001 to 901000 | 0 | 0 |
+| | copies 1001 to 2500 | 3 | 1 |
+| A near match on irregular timestamps needs all later lags refuted | copies 2001 to 3500 | 0 | 0 |
+| | continuity 910001 to 911000, fresh | 0 | 0 |
+
+The last run of `copies` had one excused false bound (2073, the one of the row before), one abort in a viewer change of the same step, since fixed, and one false
+bound of the checker (3461), which had located a segment in input that arrived after its commit.
+
+## Cost
+
+On seeds 900001 to 901000, viewers skip 15,341 of 94,448 segments, where they skipped 11,977. A takeover or restart on a loop without a declared delay
+now omits about 12 s, even if both publishers have one multicast feed. `--feed-delay-ms 0` restores the exact takeover. Violations of `recovery` rose from 44 to 69.
+Bounds are 12 s wider wherever timestamps disagree with the clocks, because a copy that seems 6 s late may be 8 s early on a loop of 14 s.
+
+## What failed
+
+- Taking the same input URL for the same delay was rejected by reasoning: a relay or a pipe can return later than it left.
+- Publishing the input that had waited for the refutation, as a backlog, put viewers up to 9 s behind, and raised violations of `live_edge` from 10 to 36. It now joins the live edge.
+- "A match that precedes an earlier run's shows a loop" fixed one of three seeds. Applying the refuted lags to the lock fixed all three, and that rule went.
+- An input that ended during the omission ended the stream "at the next byte", and lost 3 s without a report. The checker does not judge the skips after the last segment of a loop; an old test found it.
+- For a loop of under 1 s on plain UDP, passing each datagram's third occurrence left gaps of 2 s, because the second iteration had passed in part. The datagram that begins the count of PATs now restarts the filter.
+
+## A late standby's first 24 s
+
+A single match outside the dating tolerance is now exact if both inputs have the same first byte, or if the timestamps have been regular for the lag plus
+12.75 s. Otherwise it may be an early copy of a loop in its first iteration, and the bytes continue behind a gap.
+
+## Histories that cannot be told apart
+
+`AmbiguitiesOfTheCheckerGiveTheSameCommits` has the checker's two excuses. In each, one history requires the answer that is wrong in the other.
+
+## Not fixed
+
+Of the violations on seeds 900001 to 901000, 14 of `recovery` and 19 of `deadline` were traced.
+
+| promise | cause |
+| --- | --- |
+| `recovery` | All 14 follow a restart of all servers. In ten, the viewer or the publisher omits a possible repeat. In three, a file without state starts over and viewers drop what they have played. In one, the encoder itself lost the media. The promise has no exemption for these. |
+| `deadline` | Eight were the backlog above. In two, the estimate takes a restart for a late copy, so an omitted segment has only the `gap`. In three, a viewer waits for the later copy of a split and reports late. Two were skips of 1 ms or less between consecutive bytes. |
+| `live_edge` | A successor that catches up signs later ingest times, by design. |
+
+`src/publisher` did not shrink: the tracker's state for each path replaced the rules that went.
