@@ -177,8 +177,9 @@ def check_recovery(record):
     for failure, viewer in itertools.product(record.sender_failures, record.get_runs("watch")):
         first_index, end_index = (bisect.bisect(record.datagrams, (failure.start + offset_s,))
                                   for offset_s in (-SERVING_GAP_S, 0))
-        if not any(datagram.sender in failure.names and datagram.receiver == viewer.name
-                   and datagram.first_byte == MEDIA for datagram in record.datagrams[first_index:end_index]):
+        if failure.start < viewer.start or not any(
+                datagram.sender in failure.names and datagram.receiver == viewer.name and datagram.first_byte == MEDIA
+                for datagram in record.datagrams[first_index:end_index]):
             continue
         played_segments = list_played_segments(record, viewer)
         missed_times = [
