@@ -14,6 +14,7 @@ class AppendBuffer {
   // `capacity` is a multiple of kHugePageSize.
   explicit AppendBuffer(std::size_t capacity) : capacity_(capacity), memory_(capacity) {}
 
+  [[nodiscard]] std::size_t get_size() const { return size_; }
   [[nodiscard]] std::size_t get_free_size() const { return capacity_ - size_; }
   [[nodiscard]] bool is_nearly_full() const { return get_free_size() < capacity_ / 6; }
 

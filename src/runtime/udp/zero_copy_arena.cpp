@@ -19,6 +19,9 @@ constexpr int kCompletionBatchSize = 32;
 constexpr int kMaxCopiedExcessCount = 64;
 constexpr std::int64_t kMaxCreditCount = 1000;
 constexpr Duration kSuspensionDuration = 10s;
+constexpr std::size_t kMinReclaimedSize = 2 * kHugePageSize * 5 / 6;
+// Viewers fetch a part for about a second, and each reclamation copies the parts of that second again.
+constexpr Duration kMinReclaimInterval = 4s;
 
 std::optional<sock_extended_err> find_completion(msghdr& header) {
   for (cmsghdr* control = CMSG_FIRSTHDR(&header); control; control = CMSG_NXTHDR(&header, control)) {
@@ -86,7 +89,10 @@ void ZeroCopyArena::reclaim_memory() {
   pinning_.resume_if_due();
   splicing_.resume_if_due();
   if (message_buffer_.is_nearly_full()) message_buffer_.replace_pages();
-  if (!part_buffer_.is_nearly_full()) return;
+  if (part_buffer_.get_size() < kMinReclaimedSize) return;
+  const TimePoint now = read_clock();
+  if (!part_buffer_.is_nearly_full() && now - part_buffer_time_ < kMinReclaimInterval) return;
+  part_buffer_time_ = now;
   part_buffer_.replace_pages();
   parts_.clear();
 }

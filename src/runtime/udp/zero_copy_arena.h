@@ -56,7 +56,8 @@ class ZeroCopyArena {
   Method splicing_;
   SplicePipe pipe_;
   // Within a huge page, adjacent packets are one fragment of a socket buffer, also those of consecutive parts.
-  AppendBuffer part_buffer_{2 * kHugePageSize};
+  AppendBuffer part_buffer_{64 * kHugePageSize};  // One stream touches only two of its pages.
+  TimePoint part_buffer_time_ = kDistantPast;     // When it was last emptied.
   AppendBuffer message_buffer_{kHugePageSize};
   MessageSlots slots_;
   std::uint32_t next_message_id_ = 0;  // The kernel numbers the MSG_ZEROCOPY messages of a socket.
