@@ -21,7 +21,7 @@ def test_demo_plays_through_kills_and_leaves_nothing(tmp_path):
         stream_url = wait_for_output(r"Player: ffplay .* (http://\S+)")[1]
         wait_for_output(r"sending +[\d.]+ +[\d.]+% +\d+ ms")
         child_ids = find_child_ids(demo.pid)
-        assert len(child_ids) == 10
+        assert len(child_ids) == 14
         wait_for_output(r"played [1-9]")
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         opener.open(url + "demo/seeders/0/kill", data=b"", timeout=10).close()
