@@ -64,9 +64,10 @@ Transport parse_transport(std::string_view name) {
 BrowserViewer::BrowserViewer(const Json& options)
     : config_(make_viewer_config(options)),
       codec_names_(options.at("codecs").get<std::vector<std::string>>()),
+      omits_digests_(options.at("omitsDigests")),
       viewer_(config_, *this) {
   if (config_.token.credential.claims.covers_stream(config_.token.stream_name))
-    output_.emplace(config_.token.content_secret, codec_names_, config_.live_delay);
+    output_.emplace(config_.token.content_secret, codec_names_, config_.live_delay, omits_digests_);
 }
 
 void BrowserViewer::set_seeders(const Json& config) {
@@ -76,7 +77,7 @@ void BrowserViewer::set_seeders(const Json& config) {
 
 void BrowserViewer::switch_stream(std::string_view name) {
   viewer_.switch_stream(read_clock(), name);
-  output_.emplace(viewer_.get_token().content_secret, codec_names_, config_.live_delay);
+  output_.emplace(viewer_.get_token().content_secret, codec_names_, config_.live_delay, omits_digests_);
 }
 
 Duration BrowserViewer::process_timeouts() {

@@ -31,6 +31,7 @@ class BrowserViewer : private NodeOutput {
 
   ViewerConfig config_;
   std::vector<std::string> codec_names_;
+  bool omits_digests_;
   Viewer viewer_;
   std::optional<StreamOutput> output_;  // None while the viewer is idle.
   TimePoint status_time_ = kDistantPast;

@@ -16,8 +16,12 @@ void post_gap(const GapEvent& event) {
 
 }  // namespace
 
-StreamOutput::StreamOutput(const Secret& content_secret, std::vector<std::string> codec_names, Duration live_delay)
-    : content_secret_(content_secret), feed_(std::move(codec_names)), status_tracker_(read_clock(), live_delay) {}
+StreamOutput::StreamOutput(const Secret& content_secret, std::vector<std::string> codec_names, Duration live_delay,
+                           bool omits_digests)
+    : content_secret_(content_secret),
+      omits_digests_(omits_digests),
+      feed_(std::move(codec_names)),
+      status_tracker_(read_clock(), live_delay) {}
 
 void StreamOutput::handle_event(const Event& event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
@@ -49,7 +53,7 @@ void StreamOutput::post_preview(Viewer& viewer) {
 
 void StreamOutput::play_segment(const PlayedEvent& event) {
   PlayerSegment segment = make_player_segment(event.segment);
-  const std::string digest = format_hex(compute_sha256(*segment.media));
+  const std::string digest = omits_digests_ ? "" : format_hex(compute_sha256(*segment.media));
   if (const auto reason = release_gate_.check_segment(read_clock(), event)) {
     post_gap(make_exact_gap(segment.duration));
     return post_skip({segment.number, *reason, segment.duration});

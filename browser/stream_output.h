@@ -10,7 +10,8 @@ namespace braidcast {
 class StreamOutput {
  public:
   // `codec_names` are those of BrowserFeed.
-  StreamOutput(const Secret& content_secret, std::vector<std::string> codec_names, Duration live_delay);
+  StreamOutput(const Secret& content_secret, std::vector<std::string> codec_names, Duration live_delay,
+               bool omits_digests);
 
   // Ignores the events that are not about the stream's media.
   void handle_event(const Event& event);
@@ -26,6 +27,7 @@ class StreamOutput {
   void post_skip(const SkippedEvent& event);
 
   Secret content_secret_;
+  bool omits_digests_;
   ReleaseGate release_gate_;
   BrowserFeed feed_;
   StreamStatusTracker status_tracker_;

@@ -15,6 +15,7 @@ interface ViewerOptions extends PageConfig {
   stream?: string;
   transport?: string;
   hasWebTransport: boolean;
+  omitsDigests: boolean;
   codecs: string[];
   module?: WebAssembly.Module;
 }

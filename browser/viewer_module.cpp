@@ -32,10 +32,11 @@ std::string get_input_text() { return {input.begin(), input.end()}; }
   return sources.size() - 1;
 }
 
-// The payload is a range of the input.
-[[clang::export_name("receiveDatagram")]] void receive_datagram(std::size_t source_index, std::size_t offset,
-                                                                std::size_t size) {
+// The payload is a range of the input. Returns the time of the viewer's next timeout.
+[[clang::export_name("receiveDatagram")]] double receive_datagram(std::size_t source_index, std::size_t offset,
+                                                                  std::size_t size) {
   instance->get_viewer().receive_datagram(read_clock(), {sources[source_index], ByteView(input).subspan(offset, size)});
+  return to_milliseconds(instance->get_viewer().get_next_timeout().time_since_epoch());
 }
 
 // The input is an address.

@@ -73,18 +73,20 @@ export class BraidcastPlayer extends EventTarget {
   /**
    * `config` is the output of `braidcast page-config`, and `configUrl` where to read it again during an outage.
    * Without a `stream`, it plays the default stream, or else the token's first live one. `lastFrame` is an optional
-   * canvas that covers `video`. The `transport` 'websocket' turns WebTransport off.
+   * canvas that covers `video`. The `transport` 'websocket' turns WebTransport off. `omitsDigests` saves the CPU time for
+   * the `sha256` of `played` events.
    * @param {HTMLVideoElement} video
-   * @param {{token: string, config: PageConfig, stream?: string, transport?: string, configUrl?: string, lastFrame?: HTMLCanvasElement}} options
+   * @param {{token: string, config: PageConfig, stream?: string, transport?: string, omitsDigests?: boolean,
+   *   configUrl?: string, lastFrame?: HTMLCanvasElement}} options
    */
-  constructor(video, { token, config, stream, transport, configUrl, lastFrame = document.createElement('canvas') }) {
+  constructor(video, { token, config, stream, transport, omitsDigests = false, configUrl, lastFrame = document.createElement('canvas') }) {
     super();
     if (config?.version !== 1) throw new Error(`config.version is ${config?.version}; expected 1, from "braidcast page-config"`);
     this.#statusTimer = setInterval(() => this.#reportStatus(), STATUS_INTERVAL_MS);
     this.#video = video;
     this.#lastFrame = lastFrame;
     const hasWebTransport = 'WebTransport' in window && transport !== 'websocket';
-    this.#options = { ...config, token, stream, codecs: listSupportedCodecs(), hasWebTransport };
+    this.#options = { ...config, token, stream, omitsDigests, codecs: listSupportedCodecs(), hasWebTransport };
     this.#outageMonitor = new OutageMonitor(config, configUrl, (changedConfig) => this.#applyConfig(changedConfig));
     this.#listeners.addListener(document, 'securitypolicyviolation', (event) => {
       this.#policyViolation ??= describePolicyViolation(event, this.#options);

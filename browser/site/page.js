@@ -37,6 +37,7 @@ async function startPlayer() {
     token: new URLSearchParams(`token=${location.hash.slice(1)}`).get('token'),
     stream: new URLSearchParams(location.search).get('stream') ?? undefined,
     transport: new URLSearchParams(location.search).get('transport'),
+    omitsDigests: true,
     config,
     configUrl: 'braidcast.json',
     lastFrame: document.querySelector('#last-frame'),

@@ -92,8 +92,7 @@ export class ViewerCore {
     if (!this.#exports) return;
     const sourceIndex = this.#getSourceIndex(address);
     this.#writeInput(payload);
-    this.#exports.receiveDatagram(sourceIndex, 0, payload.length);
-    this.#processTimeouts();
+    if (this.#exports.receiveDatagram(sourceIndex, 0, payload.length) < this.#timerDeadline - 1) this.#processTimeouts();
   }
 
   /**
