@@ -14,3 +14,5 @@ Apply each with `git cherry-pick`, in this order, and delete its row.
 | 5b37a142 | Record the WebSocket transport's decisions and open problems |
 | 6114cf91 | Test early release and the checker's rule for preroll |
 | eb261b3e | Document switching, stream lists and startup times |
+| 6fe2a403 | Open only the senders' sessions and two spares |
+| f45ea1cd | Record the sessions at a join |
