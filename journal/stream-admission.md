@@ -1,0 +1,45 @@
+# Admitting and isolating streams
+
+A pool took any 64 streams, whatever they cost. Figures are simulated unless they say otherwise.
+
+## Who refuses
+
+| option | assessment |
+| --- | --- |
+| The seeder that grants the lease | Not built. A file is read only once seeders have registered, so the rate is unknown then. |
+| A refusal that spreads with the catalog | Not built. One small seeder would end a running match everywhere. |
+| Each seeder, by measured rates, at each Unix second | Built. Equal seeders agree, and the publisher exits below three. |
+
+- The first version remembered the highest count of fed seeders, so that a takeover would not look like a rise of the copies. A publisher may feed
+  everyone at its start, so the count now follows the replies while a stream is new.
+- A test with caps of 1 Mbit/s and streams of 150 kbit/s skipped 76 segments and refused nothing. The cause was not traced; control messages are not in the budget.
+- When one of four streams rose tenfold, the others' viewers skipped 115 segments. With its viewers treated as new ones, they skip none.
+
+## The CPU estimate
+
+On real processes and eight cores, `fifty_streams` refused switching viewers, and skipped 162 of 15,986 and 154 of 15,907 (seeds 1 and 2). The simulator
+skipped none on those seeds. The estimator now counts a replica as six times its rate in sent media, and seed 2 skipped 0 of 16,021, with one brief refusal.
+Timing the replicas' calls was rejected, because that omits the kernel's receive path.
+
+## The cost of a viewer
+
+`bench/streams.py`, real processes on a busy machine, three alternating runs. An idle stream takes 0.34 to 0.45% of a core.
+
+| microseconds per viewer-second | 1 stream | 50 streams |
+| --- | --- | --- |
+| A zero-copy arena of 4 MiB | 104, 108, 108 | 150, 291, 374 |
+| An arena that keeps parts for 4 s | 139, 139, 136 | 188, 166, 166 |
+
+The small arena held 44 parts of about 350 a second, and copying them again led the profile. The second row also has other changes and another machine load, so the rise
+with one stream is unexplained. The target of 10% is missed. Untried: letting the kernel copy the bursts of small streams.
+
+## After the loss of a site
+
+| change | catalog seed 7079, skips in four seeds | `site_loss` at a scale of 0.25, four seeds | 150 seeders, two seeds |
+| --- | --- | --- | --- |
+| None | 167 | 42 | 4, 7 |
+| Gateways by stream, and substitutes for silent peers after a takeover | 98 | 27 | 9, 12 |
+| And reservations that add up to one copy | 74 | 14 | |
+
+The substitutes did not help the large pool and were removed; the other two were not measured without them. `recovery` still fails in one and in three of the four seeds.
+In the large pool, most seeders hold the successor's first segment 0.2 to 0.5 s after its commit, which suggests the mesh's hops.
