@@ -1,0 +1,51 @@
+# Switching and startup
+
+## Switching
+
+A switch was an exit and a join, which gave up the grants, the request budgets and the measurements of the link.
+
+| option | assessment |
+| --- | --- |
+| A new connection that inherits the old one's grant | Not built. It may reach another thread of the seeder, and would restart the count of what the viewer was sent. |
+| Rebind at once, without a Hello | Not built. A Status could precede the stream's certificate, and its unverifiable record would mark an honest sender as corrupt. |
+| **Suspend the connection, send a Hello, and rebind at the Welcome** | The path's reconnection logic already retries, and handles a restarted seeder and an unknown stream. |
+
+A rebinding proves a token and keeps the connection's key, so it also renews tokens. The viewer first tests a new token with a query for its streams,
+so a refused one costs nothing. That query is a Hello, because a control message would share the receive queue of replication.
+
+After a switch away and back, an old Status presumes ingest records that the viewer has discarded. The connection therefore ignores answers to earlier requests.
+
+## Startup
+
+The guess was that keeping the connections would make a switch fast. It gave a median of 1.37 s and a p99 of 2.46 s in the simulated `switching`.
+A paced player waits for the deadline of a keyframe, which is uniform over 2 s after the first download. Releasing only its first segment early was
+rejected without a run: the player's clock would lead by that much, and any later segment near its deadline would stall it.
+
+Early release lets the player's clock hold the delay. Preroll is outside the accounting, so the promises are unchanged from the first played segment.
+The checker verifies its bytes, and that they lead from a keyframe to that segment. It does not count a freeze within the preroll in `stall_ms`.
+
+Simulated with seed 911, as median and p99 in ms. No run had a skip or a stall. The crowd is `fifty_streams` with seven streams, caps of 240 Mbit/s,
+joins from 6 to 16 s, a duration of 44 s, and half of its viewers in each mode.
+
+| case | paced | early: first keyframe | early: first played |
+| --- | --- | --- | --- |
+| `switching`, clean, switch | 1,132, 2,114 | 222, 276 | 449, 841 |
+| `switching`, home, join | 1,477, 2,625 | 627, 988 | 1,041, 2,169 |
+| `switching`, home, switch | 1,353, 2,402 | 413, 757 | 752, 1,999 |
+| A crowd switches while a site fails | 2,039, 3,716 | 653, 1,876 | 892, 3,615 |
+
+Only the first keyframe meets 0.3 s and 2 s. Two attempts at the others, each one run with seed 1, were not kept.
+
+| attempt | p99 before, after |
+| --- | --- |
+| A new viewer counts on 90% of its link's surplus, not 60% | Home joins: paced 2,550, 2,550; early, first played 1,941, 1,901 |
+| It fetches a backlog from senders of up to 96% utilization, not 85% | The crowd: paced 3,585, 3,204; early, first played 3,238, 3,230 |
+
+The cause of the crowd's tail was not found. A switch discards up to 3 s of fetched media; `switching` has about 30% overhead.
+
+## Not built
+
+- `load` can switch within `RecordedViewer::process_timeouts`. It needs a `CheckConfig` and a part cache for each stream.
+- The outputs of `watch` presume increasing segment numbers, so a switch must first drain their reports and restart the HTTP output.
+- The C API needs a switch event in its queue, with the next content secret, at which its gates reset.
+- A CDN origin for many streams needs a viewer and an `OriginContent` for each, `/NAME/stream.m3u8`, and the name in `/access`.
