@@ -21,6 +21,38 @@ TEST(SeveralStreamsTest, ViewersSwitchAndUtilizationCountsAllStreams) {
   EXPECT_NEAR(report.diagnostics.at("peak_utilization"), 10 * 1.05 / 80, 0.005);
 }
 
+constexpr std::string_view kEarlyReleaseScenario = R"(
+  duration_s = 30
+  stream = {keyframe_interval_s = 2}
+  streams = [{name = "match", count = 2}]
+  seeders = [{name = "edge", count = 4, upload_cap_mbps = 1000}]
+  [[viewers]]
+  name = "broken"
+  count = 10
+  join_s = [8, 10]
+  rtt_ms = 30
+  downlink_mbps = 50
+  switch_every_s = [6, 9]
+  releases_early = true
+  max_skip_ratio = 0
+)";
+
+TEST(SeveralStreamsTest, EarlyReleaseStartsWithinThreeTenthsOfASecondOfASwitch) {
+  const Report report = simulate_scenario(kEarlyReleaseScenario).report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.stall_ms, 0);
+  EXPECT_LE(report.diagnostics.at("first_keyframe_ms/broken/switch/p50"), 300);
+}
+
+TEST(SeveralStreamsTest, PrerollWithoutItsKeyframeViolatesIntegrity) {
+  const auto drop_keyframe = [](const PlayedEvent& event) {
+    const bool is_dropped = event.is_preroll && event.segment.commit.flags.starts_with_keyframe;
+    return is_dropped ? std::vector<Event>{} : std::vector<Event>{event};
+  };
+  const Report report = simulate_scenario(kEarlyReleaseScenario, {.wrap_node = rewrite_plays(drop_keyframe)}).report;
+  EXPECT_GT(report.violations.counts[static_cast<int>(Promise::kIntegrity)], 0);
+}
+
 TEST(SeveralStreamsTest, ViolationNamesItsStream) {
   const auto drop_event = [](const auto& /*event*/) { return std::vector<Event>{}; };
   const Report report = simulate_scenario(kStreamsScenario, {.wrap_node = rewrite_plays(drop_event)}).report;
