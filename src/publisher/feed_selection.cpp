@@ -1,10 +1,12 @@
 #include "publisher/feed_selection.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <vector>
 
 #include "common/assert.h"
+#include "common/random.h"
 
 namespace braidcast {
 namespace {
@@ -26,12 +28,23 @@ constexpr double kReplacementScoreRatio = 2;
 constexpr Duration kRttScale = 20ms;
 // A part of 64 packets needs a second round trip at a few percent of loss.
 constexpr double kLossWeight = 20;
+constexpr double kMaxStreamPreference = 16;
 
-double compute_feed_score(bool compares_links, const Registration* registration) {
+// Each named stream prefers other gateways. Otherwise the same three seeders would copy all streams for their site.
+double compute_stream_preference(const FeedPolicy& policy, const Endpoint& seeder) {
+  if (!policy.uses_gateways || policy.stream == kDefaultStream) return 1;
+  std::uint64_t hash = std::uint64_t{policy.stream} << 16 | seeder.port;
+  for (const std::uint8_t byte : seeder.address) hash = Random(hash).draw_bits() + byte;
+  return std::pow(kMaxStreamPreference, Random(hash).draw_fraction());
+}
+
+double compute_feed_score(const FeedPolicy& policy, const Registration* registration) {
   const Heartbeat& heartbeat = registration->heartbeat;
   if (heartbeat.is_draining) return 0;  // Its peers no longer fetch from it.
-  if (!compares_links) return heartbeat.upload_cap.to_mbps();
-  return heartbeat.upload_cap.to_mbps() / (to_seconds(heartbeat.rtt + kRttScale) * (1 + kLossWeight * heartbeat.loss));
+  const double score =
+      heartbeat.upload_cap.to_mbps() * compute_stream_preference(policy, registration->member_endpoint);
+  if (!policy.compares_links) return score;
+  return score / (to_seconds(heartbeat.rtt + kRttScale) * (1 + kLossWeight * heartbeat.loss));
 }
 
 struct GroupMembers {
@@ -128,7 +141,7 @@ void FeedSelector::select_feeds(Registrations& registrations, const FeedPolicy& 
     groups[kDefaultSite].feed_limit = policy.feed_limit;
   }
 
-  const auto compute_score = std::bind_front(compute_feed_score, policy.compares_links);
+  const auto compute_score = std::bind_front(compute_feed_score, policy);
   const bool has_spare_feeds = policy.is_limit_provisional || policy.feed_limit >= kGatewayCount * std::ssize(groups);
   groups_.clear();
   fed_count_ = 0;
@@ -155,8 +168,7 @@ void FeedSelector::update_feed(Registration& registration, int feed_limit) {
 
 bool FeedSelector::nominate_seeder(const Registration& registration) {
   std::optional<double>& min_score = groups_[get_group_key(registration)].replacement_score;
-  if (!is_feed_candidate(registration) || !min_score ||
-      compute_feed_score(policy_.compares_links, &registration) <= *min_score)
+  if (!is_feed_candidate(registration) || !min_score || compute_feed_score(policy_, &registration) <= *min_score)
     return false;
   min_score.reset();
   return true;

@@ -23,6 +23,7 @@ struct FeedPolicy {
   bool compares_links = true;         // Otherwise only caps count.
   bool uses_gateways = false;         // At most kGatewayCount seeders of each site are fed.
   bool is_limit_provisional = false;  // Seeders that return after a silence may exceed it.
+  StreamNumber stream = kDefaultStream;
 };
 
 // A feed starts only on fresh evidence of life: with a seeder's heartbeat, or for a voter. The other registrations

@@ -162,7 +162,8 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
   feeds_.select_feeds(registrations_, {.feed_limit = limit,
                                        .compares_links = !is_uplink_limited(),
                                        .uses_gateways = sites.size() > 1 && can_pool_copy_,
-                                       .is_limit_provisional = is_regaining_contact()});
+                                       .is_limit_provisional = is_regaining_contact(),
+                                       .stream = signer_.get_stream()});
 }
 
 bool SeederRegistry::is_awaiting_seeders(TimePoint now) const {

@@ -20,6 +20,8 @@ constexpr int kRemotePeerCount = 3;
 constexpr DataRate kOriginRate = DataRate::from_mbps(5);
 constexpr DataRate kMinPeerRate = DataRate::from_kbps(100);
 constexpr double kReservationFactor = 1.25;
+constexpr double kTotalReservationFactor = 1.1;  // Of the stream's rate.
+constexpr double kMinReservationFactor = 0.5;    // For a seeder that catches up.
 constexpr Duration kMeasurementInterval = 500ms;
 constexpr double kRateGain = 0.5;
 // Feeding a seeder at the expense of viewers pays only if it can send more than it takes.
@@ -158,14 +160,23 @@ void SourceSelector::update_reservations(TimePoint now, const SourceDemand& dema
   if (now - measurement_time_ < kMeasurementInterval) return;
   const Duration duration = now - std::exchange(measurement_time_, now);
   std::optional<Endpoint> overloaded_peer;
+  DataRate total_rate;
   for (auto& [endpoint, peer] : peers_) {
     if (is_overloaded(*fetcher_.find_path(endpoint)) && !is_replication_peer(demand, endpoint))
       overloaded_peer = endpoint;
     const DataRate rate = kMaxIpPacketSize * std::exchange(peer.packet_count, 0) / duration;
     peer.receive_rate = std::max(rate, peer.receive_rate + (rate - peer.receive_rate) * kRateGain);
+    total_rate += peer.receive_rate;
+  }
+  // Peers take turns, so their recent peaks add up to more than the stream.
+  const DataRate stream_rate = fetcher_.get_state().subscription.profile.get_rate();
+  const double factor = total_rate > stream_rate
+                            ? std::max(kMinReservationFactor, kTotalReservationFactor * (stream_rate / total_rate))
+                            : kReservationFactor;
+  for (const auto& [endpoint, peer] : peers_) {
     // Catching up is not urgent enough for more than the live stream's rate.
     const DataRate reserved_rate =
-        std::min({peer.receive_rate * kReservationFactor, kOriginRate, own_cap_ * kMaxReservedOwnCapShare});
+        std::min({peer.receive_rate * factor, kOriginRate, own_cap_ * kMaxReservedOwnCapShare});
     // A fed seeder only catches up from its peers. Its reservations would outlast that, and keep viewers out.
     fetcher_.add_sender(now, endpoint, origin_ ? kMinPeerRate : std::max(reserved_rate, kMinPeerRate));
   }
