@@ -37,17 +37,8 @@ bool ZeroCopyArena::can_store_burst(const Burst& burst) const {
     run_count += std::popcount(packets & ~(packets << 1));
   }
   return packet_count >= std::max(kMinPacketCount, kMinMeanRunLength * run_count) && run_count <= kMaxPinnedRunCount &&
-         !splicing_.is_suspended() && part_buffer_.get_free_size() >= burst.selections.size() * kMaxPartSize &&
+         !splicing_.is_suspended() && parts_.get_free_size() >= burst.selections.size() * kMaxPartSize &&
          message_buffer_.get_free_size() >= burst.message.size();
-}
-
-const std::uint8_t* ZeroCopyArena::store_part(const Part& part) {
-  auto& [reference, copy] = parts_[&part];
-  if (!reference) {
-    reference = part.shared_from_this();
-    copy = part_buffer_.append_bytes(part.get_packets(0, part.get_packet_count()));
-  }
-  return copy;
 }
 
 std::uint8_t* ZeroCopyArena::find_message_slot() {
@@ -86,9 +77,7 @@ void ZeroCopyArena::reclaim_memory() {
   pinning_.resume_if_due();
   splicing_.resume_if_due();
   if (message_buffer_.is_nearly_full()) message_buffer_.replace_pages();
-  if (!part_buffer_.is_nearly_full()) return;
-  part_buffer_.replace_pages();
-  parts_.clear();
+  if (parts_.is_page_full() || parts_.is_nearly_full()) parts_.discard_old_parts(read_clock());
 }
 
 void ZeroCopyArena::read_completions() {

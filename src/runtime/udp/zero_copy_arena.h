@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "protocol/node.h"
 #include "runtime/udp/append_buffer.h"
 #include "runtime/udp/message_slots.h"
+#include "runtime/udp/part_copies.h"
 #include "runtime/udp/splice_pipe.h"
 
 namespace braidcast {
@@ -21,7 +20,7 @@ class ZeroCopyArena {
 
   // Whether `burst` should and can be sent from the arena. If so, the next two return its contents there.
   [[nodiscard]] bool can_store_burst(const Burst& burst) const;
-  const std::uint8_t* store_part(const Part& part);
+  const std::uint8_t* store_part(const Part& part) { return parts_.store_part(part); }
   const std::uint8_t* store_bytes(ByteView bytes) { return message_buffer_.append_bytes(bytes); }
 
   // Returns MessageSlots::kSlotSize bytes in which to build one message, or null if the kernel would copy it anyway.
@@ -33,7 +32,7 @@ class ZeroCopyArena {
   int send_messages(std::span<mmsghdr> messages);
   [[nodiscard]] bool is_splicing() const { return pinning_.is_suspended(); }
 
-  // Empties the arena if it is full. Requires that no stored burst is unsent.
+  // Discards old contents. Requires that no stored burst is unsent.
   void reclaim_memory();
   void read_completions();
 
@@ -55,14 +54,11 @@ class ZeroCopyArena {
   Method pinning_;  // MSG_ZEROCOPY.
   Method splicing_;
   SplicePipe pipe_;
-  // Within a huge page, adjacent packets are one fragment of a socket buffer, also those of consecutive parts.
-  AppendBuffer part_buffer_{2 * kHugePageSize};
+  PartCopies parts_;
   AppendBuffer message_buffer_{kHugePageSize};
   MessageSlots slots_;
   std::uint32_t next_message_id_ = 0;  // The kernel numbers the MSG_ZEROCOPY messages of a socket.
   int unread_count_ = 0;               // Messages since the completions were last read.
-  // The reference keeps another part from taking the address.
-  absl::flat_hash_map<const Part*, std::pair<PartPointer, const std::uint8_t*>> parts_;
 };
 
 }  // namespace braidcast
