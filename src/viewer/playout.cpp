@@ -12,7 +12,6 @@ constexpr Duration kFinalGuard = 15ms;
 constexpr Duration kBlockedSegmentGuard = 50ms;
 // Half of the longest supported round trip.
 constexpr Duration kMaxClockGain = 150ms;
-constexpr Duration kPollInterval = 10ms;  // For conditions that change without an event.
 // How many times faster than real time a player is expected to read a burst.
 constexpr int kMinReadSpeedFactor = 10;
 // Jobs wait for one segment of a backlog, and move to the next before that one is due.
@@ -116,7 +115,7 @@ void Playout::add_commit(TimePoint now, const Commit& commit) {
 void Playout::add_part(TimePoint now, const PartPointer& part) {
   TimelineEntry* entry = timeline_.find_entry(part->get_manifest().descriptor.segment);
   if (entry == nullptr || !entry->add_part(part)) return;
-  if (releases_early_ || entry->has_reused_parts ||
+  if (releases_early_ || start_lead_.is_active() || entry->has_reused_parts ||
       now >= entry->local_ingest_time + live_delay_ - get_release_guard(now))
     next_timeout_ = now;
 }
@@ -168,6 +167,7 @@ void Playout::begin_awaited_stream(TimePoint now) {
     return;
   }
   reporter_.begin_at_origin(*origin);
+  start_lead_ = {};
   preroll_.finish_preroll();
 }
 
@@ -256,7 +256,7 @@ TimePoint Playout::release_entries(TimePoint now) {
     if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(timeline_.get_stream_entries()));
     if (!entry.is_complete()) deadline = std::min(deadline, compute_blocking_deadline(now));
     const TimePoint release_time = deadline - compute_release_lead(now, timeline_.get_stream_entries());
-    if (now < release_time) return std::min(release_time, refresh_time);
+    if (now < release_time) return std::min({release_time, refresh_time, compute_lead_timeout(now)});
     if (now >= deadline - kFinalGuard) {
       if (const TimePoint time = reporter_.compute_estimate_time(timeline_.get_stream_entries()) - kFinalGuard;
           now < time)
@@ -385,6 +385,7 @@ void Playout::play_first_entry(TimePoint now) {
   reporter_.record_played(entry);
   keyframe_gate_.record_played(commit.flags);
   playout_delay_ = now - entry.local_ingest_time;
+  start_lead_.record_release(now, entry.local_ingest_time + live_delay_);
   output_.emit_event(PlayedEvent{{commit, std::move(entry.parts)}, follows_gap, entry.local_ingest_time + live_delay_});
   ++played_count_;
   fetcher_.report_segment(true);

@@ -5,6 +5,7 @@
 #include "viewer/preroll.h"
 #include "viewer/release_guard.h"
 #include "viewer/skip_reporter.h"
+#include "viewer/start_lead.h"
 #include "viewer/start_selector.h"
 
 namespace braidcast {
@@ -24,6 +25,8 @@ class Playout {
 
   // For a recorder, before any other call. It plays nothing that precedes `cursor`, and reports what follows it.
   void resume_from_cursor(const PlaybackCursor& cursor);
+  // For a switch, before any other call. It plays the first keyframe as soon as it has it; see StartLead.
+  void allow_start_lead() { start_lead_ = StartLead(live_delay_); }
   void add_welcome(TimePoint now, const Welcome& welcome) { start_selector_.add_welcome(now, welcome); }
   void add_offer(const ConnectionOffer& offer) { reporter_.add_welcome_clock(offer.hello_time, offer.clock); }
   // Takes the newest segment that a sender announces.
@@ -51,6 +54,8 @@ class Playout {
   [[nodiscard]] Duration get_playout_delay() const { return playout_delay_; }
 
  private:
+  static constexpr Duration kPollInterval = 10ms;  // For conditions that change without an event.
+
   // Whether `edge` is from an earlier epoch, and the newest one is still active with a later copy of the feed.
   [[nodiscard]] bool leads_newest_epoch(TimePoint now, const SegmentDescriptor& edge) const;
   // The media from the start of `earlier` to that of `later`, if their timelines are related.
@@ -84,6 +89,8 @@ class Playout {
   [[nodiscard]] bool can_play_early(TimePoint now) const;
   [[nodiscard]] bool can_end_preroll(TimePoint now) const;
   bool advance_preroll(TimePoint now);
+  // When try_early_release must next be called for `start_lead_`.
+  [[nodiscard]] TimePoint compute_lead_timeout(TimePoint now) const;
 
   Duration live_delay_;
   bool outlives_stream_;
@@ -104,6 +111,7 @@ class Playout {
   TimePoint announced_end_time_ = kNever;
   KeyframeGate keyframe_gate_;
   Preroll preroll_;
+  StartLead start_lead_;
   bool is_input_unverified_ = false;  // By the last played commit.
   std::uint64_t played_count_ = 0;
   Duration playout_delay_{};

@@ -14,10 +14,24 @@ bool Playout::try_early_release(TimePoint now) {
       return true;
     }
   }
-  if (!releases_early_ || !fetcher_.get_clock().is_confirmed_since(clock_check_time_)) return false;
+  if (played_count_ == 0 && entry.commit) {
+    // A live segment needs its own duration, its commit and its repairs.
+    start_lead_.limit_duration(live_delay_ - entry.commit->descriptor.target_duration * 3 / 2 -
+                               2 * fetcher_.get_state().round_duration);
+  }
+  const bool is_lead_due =
+      start_lead_.is_active() && now >= start_lead_.compute_release_time(entry.local_ingest_time + live_delay_);
+  if (!(releases_early_ || is_lead_due) || !fetcher_.get_clock().is_confirmed_since(clock_check_time_)) return false;
   if (!can_play_early(now)) return preroll_.is_active(now) && advance_preroll(now);
   play_first_entry(now);
   return true;
+}
+
+TimePoint Playout::compute_lead_timeout(TimePoint now) const {
+  const TimelineEntry& entry = timeline_.get_stream_entries().front();
+  if (!start_lead_.is_active() || !entry.is_complete()) return kNever;
+  const TimePoint release_time = start_lead_.compute_release_time(entry.local_ingest_time + live_delay_);
+  return release_time > now ? release_time : now + kPollInterval;
 }
 
 // Around a break, another publisher may yet supply better media, so those segments wait until they are due.

@@ -44,6 +44,16 @@ TEST(SeveralStreamsTest, EarlyReleaseStartsWithinThreeTenthsOfASecondOfASwitch) 
   EXPECT_LE(report.diagnostics.at("first_keyframe_ms/broken/switch/p50"), 300);
 }
 
+TEST(SeveralStreamsTest, PacedViewerPlaysWithinThreeTenthsOfASecondOfASwitch) {
+  std::string scenario(kEarlyReleaseScenario);
+  // It leaves before the last segment of the stream, which is held until it is due.
+  scenario.insert(scenario.find("releases_early"), "watch_s = 20  # ");
+  const Report report = simulate_scenario(scenario).report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.stall_ms, 0);
+  EXPECT_LE(report.diagnostics.at("first_played_segment_ms/broken/switch/p50"), 300);
+}
+
 TEST(SeveralStreamsTest, PrerollWithoutItsKeyframeViolatesIntegrity) {
   const auto drop_keyframe = [](const PlayedEvent& event) {
     const bool is_dropped = event.is_preroll && event.segment.commit.flags.starts_with_keyframe;
