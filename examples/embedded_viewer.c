@@ -29,18 +29,18 @@ static int play_stream(BraidcastViewer* viewer) {
         return 1;
       case BRAIDCAST_EVENT_END:
         return 0;
-      case BRAIDCAST_EVENT_TIMEOUT:
+      default: /* A timeout, or the answer to a request. */
         break;
     }
   }
 }
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 2) {
-    fprintf(stderr, "usage: %s LINK\n", arguments[0]);
+  if (argument_count != 2 && argument_count != 3) {
+    fprintf(stderr, "usage: %s LINK [STREAM]\n", arguments[0]);
     return 2;
   }
-  BraidcastViewer* viewer = braidcast_open_viewer(arguments[1], 0);
+  BraidcastViewer* viewer = braidcast_open_stream(arguments[1], argument_count == 3 ? arguments[2] : "", 0);
   if (viewer == NULL) {
     fprintf(stderr, "cannot start a viewer: out of memory, descriptors or threads\n");
     return 1;

@@ -43,9 +43,36 @@ Only the first keyframe meets 0.3 s and 2 s. Two attempts at the others, each on
 
 The cause of the crowd's tail was not found. A switch discards up to 3 s of fetched media; `switching` has about 30% overhead.
 
-## Not built
+## A lead for paced players
 
-- `load` can switch within `RecordedViewer::process_timeouts`. It needs a `CheckConfig` and a part cache for each stream.
-- The outputs of `watch` presume increasing segment numbers, so a switch must first drain their reports and restart the HTTP output.
-- The C API needs a switch event in its queue, with the next content secret, at which its gates reset.
-- A CDN origin for many streams needs a viewer and an `OriginContent` for each, `/NAME/stream.m3u8`, and the name in `/access`.
+No native client could use early release: a player behind a pipe has no clock but that of the first segment.
+
+| option | assessment |
+| --- | --- |
+| Write preroll to the pipe | Not built. The player would stay up to 2 s behind the deadlines, which breaks the live-edge promise. |
+| An option for early release in the C API | Not built. The default would stay slow, and `watch` could not use it. |
+| **Release the first keyframe at once, and keep its lead** | The earlier objection was the stall at a late segment. But a stall only returns time that the old design always spent waiting, so the sum is never worse. |
+
+Simulated, `switching` at a scale of 0.4 with seed 5101, from a switch to the first played segment, as median and p99 in ms. Nothing was skipped.
+
+| link | switches | before | with the lead |
+| --- | --- | --- | --- |
+| 50 Mbit/s, 30 ms | 43 | 1,111, 2,137 | 224, 393 |
+| 12 to 50 Mbit/s, up to 115 ms and 2% loss | 126 | 1,409, 2,569 | 430, 1,045 |
+
+The bound on the clean link is about 175 ms: three round trips, and 85 ms for 530 kB.
+
+`stall_ms` rose from 0 to 70 s for those 96 viewers. The first guess was that the fetcher is too relaxed for a shorter delay. With viewers that leave before the
+stream ends it is 0, so all of it is the last segment, which waits for a standby's better copy. That hold was kept, since playing a short copy early can lose media.
+Joins have no lead, because existing programs rely on segments that are due when they arrive.
+
+## The native clients
+
+| question | built | why |
+| --- | --- | --- |
+| How `watch` is told to switch | `POST /switch`, only with `--streams` | Standard input belongs to the player. Without the option, a shared `--http` with the operator's token would open every stream to the network. |
+| Segment numbers that decrease | The file output gets write numbers | Draining the old stream first would wait for a player that reads in real time. |
+| Switching a recording | Refused | Its position file describes one stream. |
+| Unread segments in the C API | Discarded | The queue turns unread segments into skips, whose gaps would be added to the next stream's. |
+| A CDN origin's streams | All with the prefix, always | A playlist needs 6.5 s of media, so fetching on demand would fail each stream's first fan. |
+| `/access` without the stream | 503 with `--streams` | With the previous nginx configuration, a credential for the default stream would have opened all others. |

@@ -5,6 +5,7 @@
 
 #include "capi/event_translator.h"
 #include "common/error.h"
+#include "protocol/stream_names.h"
 #include "runtime/address/socket_address.h"
 #include "runtime/address/stream_link.h"
 #include "runtime/viewer/hosted_viewer.h"
@@ -13,22 +14,40 @@
 namespace braidcast {
 namespace {
 
+std::optional<std::string> copy_text(const char* text) {
+  return text == nullptr ? std::nullopt : std::optional<std::string>(text);
+}
+
+// No exception may reach the C caller.
+int call_without_exception(const auto& call) {
+  try {
+    call();
+    return 0;
+  } catch (const std::exception&) {
+    return -1;
+  }
+}
+
 // The seeders' names are not yet resolved.
-ViewerConfig make_viewer_config(std::string_view link_text, int live_delay_ms) {
+ViewerConfig make_viewer_config(std::string_view link_text, const std::optional<std::string>& stream_name,
+                                int live_delay_ms) {
   if (live_delay_ms != 0 && (live_delay_ms < kMinLiveDelayMs || live_delay_ms > kMaxLiveDelayMs)) {
     throw UserError("live_delay_ms is {}; expected 0 or {} to {}", live_delay_ms, kMinLiveDelayMs, kMaxLiveDelayMs);
   }
   const StreamLink link = parse_stream_link(link_text);
   if (link.seeders.empty()) throw UserError("link is a token without seeders; expected a braidcast:// link");
   ViewerConfig config{.token = link.token, .entropy = generate_secret(), .bootstrap_addresses = link.seeders};
+  if (stream_name && !stream_name->empty()) validate_stream_name("stream_name", *stream_name);
+  if (stream_name) config.token = select_stream(link.token, *stream_name);
+  config.starts_idle = !stream_name;
   if (live_delay_ms != 0) config.live_delay = live_delay_ms * 1ms;
   return config;
 }
 
 class EmbeddedViewer {
  public:
-  EmbeddedViewer(const std::string& link, int live_delay_ms)
-      : thread_([this, link, live_delay_ms] { run_viewer(link, live_delay_ms); }) {}
+  EmbeddedViewer(const std::string& link, const std::optional<std::string>& stream_name, int live_delay_ms)
+      : thread_([=, this] { run_viewer(link, stream_name, live_delay_ms); }) {}
   ~EmbeddedViewer() { stop_viewer(); }
 
   void stop_viewer() {
@@ -36,11 +55,41 @@ class EmbeddedViewer {
     loop_.post_task([this] { viewer_->begin_shutdown(); });
   }
 
+  void switch_stream(const char* stream_name) {
+    post_request([this, name = copy_text(stream_name)](TimePoint now, Viewer& viewer) {
+      try {
+        if (!name) throw UserError("stream_name is NULL; expected a name, or an empty string for the default stream");
+        viewer.switch_stream(now, *name);
+        queue_.push_switch_result({*name, viewer.get_token().content_secret});
+      } catch (const UserError& error) {
+        queue_.push_switch_result({.error = error.what()});
+      }
+    });
+  }
+
+  void renew_token(const char* token) {
+    post_request([this, text = copy_text(token).value_or("")](TimePoint now, Viewer& viewer) {
+      try {
+        viewer.renew_token(now, parse_stream_link(text).token);
+      } catch (const UserError& error) {
+        queue_.push_event(TokenRenewalEvent{error.what()});
+      }
+    });
+  }
+
+  void request_stream_list() {
+    post_request([](TimePoint now, Viewer& viewer) { viewer.request_stream_list(now); });
+  }
+
   const BraidcastEvent& read_event(Duration timeout) {
     if (event_.type == BRAIDCAST_EVENT_ERROR) return event_;
     event_ = {.type = BRAIDCAST_EVENT_TIMEOUT, .message = ""};
     try {
-      if (const auto event = queue_.pop_event(timeout)) event_ = translator_.translate_event(*event, content_secret_);
+      const std::optional<ApplicationEvent> event = queue_.pop_event(timeout);
+      if (!event) return event_;
+      if (const auto* result = std::get_if<SwitchResult>(&*event); result && result->error.empty())
+        content_secret_ = result->content_secret;
+      event_ = translator_.translate_event(*event, content_secret_);
     } catch (const std::exception& error) {
       event_ = translator_.translate_event(FinishedEvent{error.what()}, {});
       stop_viewer();
@@ -49,7 +98,13 @@ class EmbeddedViewer {
   }
 
  private:
-  void run_viewer(const std::string& link, int live_delay_ms) {
+  void post_request(std::function<void(TimePoint, Viewer&)> request) {
+    loop_.post_task([this, request = std::move(request)] {
+      viewer_->call_node([&](TimePoint now) { request(now, viewer_->get_node()); });
+    });
+  }
+
+  void run_viewer(const std::string& link, const std::optional<std::string>& stream_name, int live_delay_ms) {
     // The application's handlers must run on its own threads.
     sigset_t signals;
     sigfillset(&signals);
@@ -60,7 +115,7 @@ class EmbeddedViewer {
       if (std::holds_alternative<FinishedEvent>(event)) loop_.request_stop();
     };
     try {
-      ViewerConfig config = make_viewer_config(link, live_delay_ms);
+      ViewerConfig config = make_viewer_config(link, stream_name, live_delay_ms);
       content_secret_ = config.token.content_secret;
       {
         // A name lookup cannot be canceled, and a read must not wait for it.
@@ -82,7 +137,7 @@ class EmbeddedViewer {
 
   EventQueue queue_;
   std::stop_source stop_source_;
-  Secret content_secret_{};  // Set before the first event is queued.
+  Secret content_secret_{};  // Set before the first event is queued, and then the reading thread's.
   EventLoop loop_;
   std::optional<HostedViewer> viewer_;  // The viewer thread's, and set while `loop_` runs.
   std::jthread thread_;
@@ -96,11 +151,27 @@ struct BraidcastViewer : braidcast::EmbeddedViewer {
 };
 
 BraidcastViewer* braidcast_open_viewer(const char* link, int live_delay_ms) {
+  return braidcast_open_stream(link, "", live_delay_ms);
+}
+
+BraidcastViewer* braidcast_open_stream(const char* link, const char* stream_name, int live_delay_ms) {
   try {
-    return new BraidcastViewer(link == nullptr ? "" : link, live_delay_ms);
+    return new BraidcastViewer(link == nullptr ? "" : link, braidcast::copy_text(stream_name), live_delay_ms);
   } catch (const std::exception&) {
     return nullptr;
   }
+}
+
+int braidcast_switch_stream(BraidcastViewer* viewer, const char* stream_name) {
+  return braidcast::call_without_exception([=] { viewer->switch_stream(stream_name); });
+}
+
+int braidcast_renew_token(BraidcastViewer* viewer, const char* token) {
+  return braidcast::call_without_exception([=] { viewer->renew_token(token); });
+}
+
+int braidcast_request_stream_list(BraidcastViewer* viewer) {
+  return braidcast::call_without_exception([=] { viewer->request_stream_list(); });
 }
 
 const BraidcastEvent* braidcast_read_event(BraidcastViewer* viewer, int timeout_ms) {

@@ -21,10 +21,29 @@ void EventQueue::push_event(const Event& event) {
     gaps_.add_gap(*gap);
   } else if (const auto* log = std::get_if<LogEvent>(&event)) {
     events_.emplace_back(*log);
+  } else if (const auto* renewal = std::get_if<TokenRenewalEvent>(&event)) {
+    events_.emplace_back(*renewal);
+  } else if (const auto* list = std::get_if<StreamListEvent>(&event)) {
+    events_.emplace_back(*list);
   } else if (const auto* finished = std::get_if<FinishedEvent>(&event)) {
     finished_ = *finished;
   }
   if (events_.size() > kMaxUnreadEventCount) skip_unread_events();
+  changed_.notify_one();
+}
+
+void EventQueue::push_switch_result(SwitchResult result) {
+  const std::scoped_lock lock(mutex_);
+  if (finished_) return;
+  if (result.error.empty()) {
+    std::erase_if(events_, [](const ApplicationEvent& event) {
+      return is_played(event) || std::holds_alternative<SkippedRange>(event);
+    });
+    last_segment_ = 0;
+    keyframe_gate_ = KeyframeGate::make_open_gate();
+    gaps_ = {};
+  }
+  events_.emplace_back(std::move(result));
   changed_.notify_one();
 }
 
@@ -67,7 +86,7 @@ void EventQueue::push_skips(const SkippedRange& range) {
   }
 }
 
-// Leaves one range per epoch, and no log message.
+// Leaves one range per epoch, the answers to the application's requests, and no log message.
 void EventQueue::skip_unread_events() {
   for (const ApplicationEvent& event : std::exchange(events_, {})) {
     if (const auto* played = std::get_if<QueuedSegment>(&event)) {
@@ -75,6 +94,8 @@ void EventQueue::skip_unread_events() {
       drop_segment(*played);
     } else if (const auto* range = std::get_if<SkippedRange>(&event)) {
       push_skips({range->first, range->count, kStalledReason, range->duration});
+    } else if (!std::holds_alternative<LogEvent>(event)) {
+      events_.push_back(event);
     }
   }
 }

@@ -23,7 +23,15 @@ struct QueuedSegment : PlayedEvent {
   std::optional<GapEvent> gap;
 };
 
-using ApplicationEvent = std::variant<QueuedSegment, SkippedRange, LogEvent, FinishedEvent>;
+// Answers a switch. Unless it has failed, the later segments are of `stream_name`.
+struct SwitchResult {
+  std::string stream_name;
+  Secret content_secret{};
+  std::string error;
+};
+
+using ApplicationEvent = std::variant<QueuedSegment, SkippedRange, LogEvent, FinishedEvent, SwitchResult,
+                                      TokenRenewalEvent, StreamListEvent>;
 
 // Passes a viewer's events to the application's thread. An application that stops reading neither blocks the viewer
 // nor grows the queue: its unread segments become skips, and playback resumes at a keyframe.
@@ -37,6 +45,8 @@ class EventQueue {
   static constexpr std::string_view kStalledReason = "player_stalled";
 
   void push_event(const Event& event);
+  // A successful one discards the unread segments and skips.
+  void push_switch_result(SwitchResult result);
   // Waits without a limit if `timeout` is negative. A FinishedEvent is the last, and is never removed.
   std::optional<ApplicationEvent> pop_event(Duration timeout);
 

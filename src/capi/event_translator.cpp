@@ -1,5 +1,7 @@
 #include "capi/event_translator.h"
 
+#include <cmath>
+
 #include "runtime/loop/clock.h"
 
 namespace braidcast {
@@ -22,6 +24,19 @@ BraidcastEvent EventTranslator::translate_event(const ApplicationEvent& event, c
   }
   if (const auto* log = std::get_if<LogEvent>(&event))
     return attach_message({.type = BRAIDCAST_EVENT_LOG}, log->message);
+  if (const auto* list = std::get_if<StreamListEvent>(&event)) return translate_list(*list);
+  if (const auto* renewal = std::get_if<TokenRenewalEvent>(&event)) {
+    return attach_message(
+        {.type = renewal->error.empty() ? BRAIDCAST_EVENT_TOKEN_RENEWED : BRAIDCAST_EVENT_RENEWAL_FAILED},
+        renewal->error);
+  }
+  if (const auto* result = std::get_if<SwitchResult>(&event)) {
+    if (!result->error.empty()) return attach_message({.type = BRAIDCAST_EVENT_SWITCH_FAILED}, result->error);
+    release_gate_ = {};
+    gaps_ = {};
+    follows_switch_ = true;
+    return attach_message({.type = BRAIDCAST_EVENT_SWITCHED}, result->stream_name);
+  }
   const std::string& error = std::get<FinishedEvent>(event).error;
   return attach_message({.type = error.empty() ? BRAIDCAST_EVENT_END : BRAIDCAST_EVENT_ERROR}, error);
 }
@@ -43,7 +58,8 @@ BraidcastEvent EventTranslator::translate_segment(const QueuedSegment& played, c
   event.media_size = media_.size();
   if (commit.flags.starts_with_keyframe) event.flags |= BRAIDCAST_FLAG_KEYFRAME;
   if (commit.flags.is_unverified) event.flags |= BRAIDCAST_FLAG_UNVERIFIED;
-  if (commit.flags.is_discontinuity || played.follows_gap || release_gate_.follows_skip()) {
+  if (std::exchange(follows_switch_, false) || commit.flags.is_discontinuity || played.follows_gap ||
+      release_gate_.follows_skip()) {
     event.flags |= BRAIDCAST_FLAG_DISCONTINUITY;
   }
   if (const std::optional<GapEvent> gap = gaps_.take_gap(event.segment)) {
@@ -53,6 +69,19 @@ BraidcastEvent EventTranslator::translate_segment(const QueuedSegment& played, c
     event.max_gap_duration_ms = rounded_gap.max_duration_ms.value_or(-1);
   }
   return attach_message(event, "");
+}
+
+BraidcastEvent EventTranslator::translate_list(const StreamListEvent& list) {
+  if (!list.error.empty()) return attach_message({.type = BRAIDCAST_EVENT_LIST_FAILED}, list.error);
+  stream_entries_ = list.streams;
+  streams_.clear();
+  for (const StreamListEntry& entry : stream_entries_) {
+    streams_.push_back({.name = entry.name.c_str(),
+                        .is_live = entry.is_live ? 1U : 0U,
+                        .bitrate_kbps = static_cast<std::uint32_t>(std::lround(entry.media_rate.to_mbps() * 1000))});
+  }
+  return attach_message(
+      {.type = BRAIDCAST_EVENT_STREAM_LIST, .streams = streams_.data(), .stream_count = streams_.size()}, "");
 }
 
 BraidcastEvent EventTranslator::attach_message(BraidcastEvent event, std::string_view message) {

@@ -17,12 +17,16 @@ class EventTranslator {
 
  private:
   BraidcastEvent translate_segment(const QueuedSegment& played, const Secret& content_secret);
+  BraidcastEvent translate_list(const StreamListEvent& list);
   BraidcastEvent attach_message(BraidcastEvent event, std::string_view message);
 
   ReleaseGate release_gate_;
   GapAccumulator gaps_;
+  bool follows_switch_ = false;  // No segment has been played since.
   Bytes media_;
   std::string message_;
+  std::vector<StreamListEntry> stream_entries_;
+  std::vector<BraidcastStream> streams_;  // Their names point into `stream_entries_`.
 };
 
 }  // namespace braidcast

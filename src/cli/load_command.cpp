@@ -3,7 +3,11 @@
 #include <fstream>
 #include <set>
 
+#include "cli/key_files.h"
 #include "cli/role_options.h"
+#include "cli/stream_listing.h"
+#include "cli/stream_options.h"
+#include "cli/viewer_reload.h"
 #include "common/error.h"
 #include "runtime/logging/log.h"
 #include "runtime/logging/output_check.h"
@@ -14,9 +18,7 @@
 #include "runtime/transport/websocket_dialer.h"
 #include "runtime/viewer/viewer_pool.h"
 #include "testbed/check/promise_checker.h"
-#include "testbed/check/viewer_recorder.h"
-#include "testbed/lab/recorded_node.h"
-#include "testbed/lab/verified_part_cache.h"
+#include "testbed/lab/load_viewer.h"
 
 namespace braidcast {
 namespace {
@@ -44,6 +46,9 @@ struct LoadOptions {
   double join_rate = 1000;
   bool expects_refusals = false;
   double max_skip_ratio = kDefaultMaxSkipRatio;
+  std::vector<std::string> stream_prefixes;
+  double zipf_exponent = 1;
+  double switch_interval_s = 0;
 };
 
 // Counts for the progress lines and the exit status. Viewers on all threads update it.
@@ -67,6 +72,11 @@ class LoadProgress {
         state = ViewerState::kBlocked;
         ++blocked_count_;
       }
+    }
+    if (const auto* renewal = std::get_if<TokenRenewalEvent>(&event)) {
+      log_once(renewal->error.empty() ? LogLevel::kInfo : LogLevel::kWarning,
+               renewal->error.empty() ? "the seeders have accepted a new token"
+                                      : "keeping the previous token: " + renewal->error);
     }
     if (const auto* finished = std::get_if<FinishedEvent>(&event); finished && !finished->error.empty()) {
       ++failed_count_;
@@ -103,36 +113,6 @@ class LoadProgress {
   std::set<std::string> messages_;
 };
 
-// Shows a recorder all that crosses one viewer's boundary.
-class RecordedViewer : public RecordedNode {
- public:
-  RecordedViewer(NodeOutput& output, RecordCollector& collector, VerifiedPartCache* cache, int index,
-                 TimePoint start_time, TimePoint end_time)
-      : RecordedNode(output, start_time),
-        cache_(cache),
-        planned_end_time_(end_time - start_time),
-        recorder_(collector, {.index = index}, read_true_time()) {}
-
-  // The packet's part may have become complete while the emulated link delayed it.
-  void receive_datagram(TimePoint now, const Datagram& datagram) override {
-    RecordedNode::receive_datagram(now, cache_ ? cache_->share_packet(datagram) : datagram);
-  }
-
- private:
-  void record_received(TrueTime time, const Datagram& datagram) override { recorder_.record_received(time, datagram); }
-  void record_sent(TrueTime time, const Burst& burst) override { recorder_.record_sent(time, burst); }
-  void record_event(TrueTime time, const Event& event) override {
-    recorder_.record_event(time, event);
-    if (const auto* finished = std::get_if<FinishedEvent>(&event)) {
-      recorder_.finish_record(time, finished->error.empty() ? time : std::max(time, planned_end_time_));
-    }
-  }
-
-  VerifiedPartCache* cache_;  // Optional.
-  TrueTime planned_end_time_;
-  ViewerRecorder recorder_;
-};
-
 int choose_thread_count(const LoadOptions& options) {
   if (options.thread_count > 0) return options.thread_count;
   return std::min(count_usable_cores(), (options.viewer_count - 1) / kDefaultViewersPerThread + 1);
@@ -144,12 +124,32 @@ void increment_address(Endpoint& endpoint) {
   }
 }
 
-void run_viewers(const LoadOptions& options, const ViewerConfig& viewer, std::deque<RecordCollector>& collectors,
-                 LoadProgress& progress) {
+// One for each stream of the run.
+std::vector<ViewerToken> select_stream_tokens(const LoadOptions& options, const ViewerConfig& viewer) {
+  if (options.stream_prefixes.empty()) return {viewer.token};
+  const std::vector<std::string> prefixes = parse_stream_prefixes(options.stream_prefixes);
+  check_stream_prefixes(viewer.token, prefixes);
+  NodeHostConfig host = options.host;
+  if (options.first_endpoint) host.socket.local_endpoint = *options.first_endpoint;
+  host.make_decorator = options.make_browser;
+  std::vector<ViewerToken> tokens;
+  for (const StreamListEntry& stream : fetch_stream_list(viewer, host, prefixes)) {
+    if (stream.is_live) tokens.push_back(select_stream(viewer.token, stream.name));
+  }
+  const std::size_t min_count = options.switch_interval_s > 0 ? 2 : 1;
+  if (tokens.size() < min_count)
+    throw UserError("--streams selects {} live streams of the token; expected at least {}", tokens.size(), min_count);
+  log_info("the viewers choose among {} live streams", tokens.size());
+  return tokens;
+}
+
+void run_viewers(const LoadOptions& options, ViewerConfig viewer, LoadStreams& streams,
+                 std::deque<RecordCollector>& collectors, LoadProgress& progress) {
   const TimePoint start_time = read_clock();
   const TimePoint end_time = start_time + from_seconds(options.duration_s);
   std::deque<VerifiedPartCache> part_caches;
-  while (part_caches.size() < collectors.size()) part_caches.emplace_back(viewer.token);
+  while (part_caches.size() < collectors.size()) part_caches.emplace_back(streams.get_tokens());
+  Random random(generate_identifier());
   std::vector<ViewerPlan> plans;
   std::optional<Endpoint> local_endpoint = options.first_endpoint;
   for (int index = 0; index < options.viewer_count; ++index) {
@@ -164,9 +164,11 @@ void run_viewers(const LoadOptions& options, const ViewerConfig& viewer, std::de
     VerifiedPartCache* cache = options.hashes_all_packets ? nullptr : &part_caches[index % collectors.size()];
     LinkFactory share_parts;
     if (cache) share_parts = [cache](NodeOutput& output) { return std::make_unique<PartSharingNode>(output, *cache); };
-    const auto make_recorder = [=, &collector = collectors[index % collectors.size()]](NodeOutput& output) {
-      return std::make_unique<RecordedViewer>(output, collector, cache, index, start_time, end_time);
-    };
+    const ViewerProfile profile{.index = index, .stream_index = streams.draw_stream_index(random).value_or(0)};
+    viewer.token = streams.get_tokens()[profile.stream_index];
+    const LoadViewer::Config config{
+        collectors[index % collectors.size()], streams, cache, profile, start_time, end_time, random.draw_bits()};
+    const auto make_recorder = [config](NodeOutput& output) { return std::make_unique<LoadViewer>(output, config); };
     // A browser's link carries QUIC packets. Any other holds references to the shared parts instead of copies.
     host.make_decorator =
         options.make_browser
@@ -178,7 +180,15 @@ void run_viewers(const LoadOptions& options, const ViewerConfig& viewer, std::de
 
   EventLoop loop;
   ViewerPool pool(std::move(plans), static_cast<int>(collectors.size()), [&loop] { loop.request_stop(); });
-  const SignalWatcher signal_watcher(loop, [&pool] { pool.begin_shutdown(); });
+  const auto renew_token = [&](const ViewerToken& token) {
+    if (token.publisher_public_key != viewer.token.publisher_public_key)
+      throw UserError("the new token was issued with other keys than the present one");
+    for (const ViewerToken& stream_token : streams.get_tokens()) select_stream(token, stream_token.stream_name);
+    pool.renew_token(token);
+  };
+  Reloader reloader(loop, make_viewer_reload({options.viewer.access.token_path, renew_token}));
+  const SignalWatcher signal_watcher(
+      loop, [&pool] { pool.begin_shutdown(); }, [&] { reloader.request_reload(); });
   Timer progress_timer(loop, [&] {
     progress.log_counts();
     progress_timer.set_deadline(read_clock() + kProgressInterval);
@@ -200,21 +210,28 @@ int run_load_command(const LoadOptions& options) {
     throw UserError("--report {}: cannot open the file: {}", options.report_path, format_errno());
   }
   const GroupLimits limits{.max_skip_ratio = options.max_skip_ratio};
-  const CheckConfig check_config{.live_delay = viewer.live_delay,
-                                 .viewer_groups = {{.name = "load",
-                                                    .limits = limits,
-                                                    .expects_refusals = options.expects_refusals,
-                                                    .exempts_startup = options.expects_refusals}},
-                                 .content_secret = viewer.token.content_secret,
-                                 .observes_servers = false};
+  LoadStreams streams(select_stream_tokens(options, viewer), options.zipf_exponent,
+                      from_seconds(options.switch_interval_s));
+  std::vector<CheckConfig> check_configs;
+  for (const ViewerToken& token : streams.get_tokens()) {
+    check_configs.push_back({.stream_name = options.stream_prefixes.empty() ? "" : token.stream_name,
+                             .stream_index = static_cast<int>(check_configs.size()),
+                             .live_delay = viewer.live_delay,
+                             .viewer_groups = {{.name = "load",
+                                                .limits = limits,
+                                                .expects_refusals = options.expects_refusals,
+                                                .exempts_startup = options.expects_refusals}},
+                             .content_secret = token.content_secret,
+                             .observes_servers = false});
+  }
   std::deque<RecordCollector> collectors;
-  for (int count = choose_thread_count(options); count > 0; --count) collectors.emplace_back(check_config);
+  for (int count = choose_thread_count(options); count > 0; --count) collectors.emplace_back(check_configs);
   LoadProgress progress(options.viewer_count);
-  run_viewers(options, viewer, collectors, progress);
+  run_viewers(options, viewer, streams, collectors, progress);
 
   RunRecords records;
   for (RecordCollector& collector : collectors) records.add_records(std::move(collector.get_records()));
-  Report report = check_promises(check_config, std::move(records));
+  Report report = check_promises(check_configs, std::move(records));
   report.title = fmt::format("load, {} viewers for {} s", options.viewer_count, options.duration_s);
   if (!progress.has_played()) report.exceeded_limits.emplace_back("no viewer played a segment");
   if (const std::int64_t count = progress.get_failed_count()) {
@@ -252,6 +269,15 @@ CommandRunner configure_load_command(CLI::App& parser) {
   parser.add_flag("--expect-refusals", options->expects_refusals,
                   "What a viewer misses before it starts counts as skipped, but does not fail the run");
   add_number_option(parser, "--max-skip-ratio", options->max_skip_ratio, 0.0, 1.0, "A higher ratio fails the run");
+  add_stream_prefixes_option(parser, options->stream_prefixes,
+                             "Spread the viewers over the live streams with these prefixes");
+  parser.get_option("--streams")->excludes("--stream");
+  add_number_option(parser, "--zipf-exponent", options->zipf_exponent, 0.0, 10.0,
+                    "The audience of the Nth stream by name is proportional to N to the minus this")
+      ->needs("--streams");
+  add_number_option(parser, "--switch-every-s", options->switch_interval_s, 0.1, kMaxDurationSeconds,
+                    "Mean time between a viewer's switches to another stream")
+      ->needs("--streams");
   add_socket_options(parser, options->host.socket);
   const auto set_first_address = [options](const std::string& text) {
     const auto address = parse_ip_address(text);
@@ -285,6 +311,7 @@ CommandRunner configure_load_command(CLI::App& parser) {
   return [options] {
     if (!options->viewer.access.websocket_urls.empty())
       options->host.make_reliable_transport = make_websocket_dialer_factory();
+    options->viewer.access.needs_stream = options->stream_prefixes.empty();
     return run_load_command(*options);
   };
 }

@@ -7,25 +7,49 @@
 
 namespace braidcast {
 
-void PlaybackReporter::add_queued_segment(const PlayerSegment& segment, TimePoint deadline) {
-  pending_reports_.push_back(
-      {.segment = segment, .gap = gaps_after_queue_.take_gap(segment.number), .deadline = deadline});
+void PlaybackReporter::switch_stream(const std::string& name) {
+  has_unnumbered_stream_ = true;
+  gaps_after_queue_ = {};
+  pending_reports_.push_back({.next_stream_name = name});
   confirm_writes(0);
 }
 
-void PlaybackReporter::record_suspended_write(SegmentNumber segment) {
+SegmentNumber PlaybackReporter::assign_write_number(SegmentNumber segment) {
+  if (std::exchange(has_unnumbered_stream_, false))
+    write_offsets_[last_write_number_ + 1] = last_write_number_ + 1 - segment;
+  return last_write_number_ = segment + write_offsets_.rbegin()->second;
+}
+
+SegmentNumber PlaybackReporter::get_segment_number(SegmentNumber write_number) const {
+  return write_number - std::prev(write_offsets_.upper_bound(write_number))->second;
+}
+
+void PlaybackReporter::add_queued_segment(const PlayerSegment& segment, TimePoint deadline) {
+  pending_reports_.push_back({.segment = segment,
+                              .gap = gaps_after_queue_.take_gap(segment.number),
+                              .deadline = deadline,
+                              .write_number = assign_write_number(segment.number)});
+  confirm_writes(0);
+}
+
+void PlaybackReporter::record_suspended_write(SegmentNumber write_number) {
   for (Report& report : pending_reports_) {
-    if (report.segment.number != segment || !report.skip_reason.empty()) continue;
+    if (report.write_number != write_number || !report.segment.media || !report.skip_reason.empty()) continue;
     report.unix_time = read_unix_time();
     report.lateness = read_clock() - report.deadline;
   }
 }
 
-void PlaybackReporter::confirm_writes(SegmentNumber last_segment) {
+void PlaybackReporter::confirm_writes(SegmentNumber last_write_number) {
   for (; !pending_reports_.empty(); pending_reports_.pop_front()) {
     Report& report = pending_reports_.front();
     const PlayerSegment& segment = report.segment;
-    if (segment.media && segment.number > last_segment && !segment.media->empty()) return;
+    if (segment.media && report.write_number > last_write_number && !segment.media->empty()) return;
+    if (report.next_stream_name) {
+      gaps_ = {};
+      last_played_segment_ = last_skipped_segment_ = 0;
+      if (event_log_ != nullptr) event_log_->write_switched(*report.next_stream_name, report.unix_time);
+    }
     if (report.gap) gaps_.add_gap(*report.gap);
     if (segment.media) write_played(report);
     if (!report.skip_reason.empty() && event_log_ != nullptr)
@@ -50,13 +74,13 @@ void PlaybackReporter::write_played(const Report& report) {
                 segment.number, report.lateness / 1ms);
   }
   const bool follows_skip = last_played_segment_ < last_skipped_segment_ && last_skipped_segment_ < segment.number;
-  if (follows_skip || played_count_ == 0) log_info("playing from segment {}", segment.number);
+  if (follows_skip || last_played_segment_ == 0) log_info("playing from segment {}", segment.number);
   last_played_segment_ = segment.number;
   ++played_count_;
 }
 
-void PlaybackReporter::cancel_writes(SegmentNumber last_segment, const std::string& reason) {
-  confirm_writes(last_segment);
+void PlaybackReporter::cancel_writes(SegmentNumber last_write_number, const std::string& reason) {
+  confirm_writes(last_write_number);
   for (Report& report : pending_reports_) {
     if (report.segment.media) drop_segment(report, reason);
   }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "media/player_segment.h"
 #include "runtime/logging/event_log.h"
@@ -10,7 +11,8 @@
 namespace braidcast {
 
 // Reports each segment of `watch` as played or skipped, and each gap between two played ones, once and in order, in
-// the log and the events file.
+// the log and the events file. Segment numbers may decrease at a switch of streams, so the file output gets write
+// numbers instead, which always increase.
 class PlaybackReporter {
  public:
   using CursorHandler = std::function<void(const PlaybackCursor&)>;
@@ -21,14 +23,19 @@ class PlaybackReporter {
 
   // Its event waits for the next played segment, and includes those that are dropped until then.
   void add_gap(const GapEvent& gap) { gaps_after_queue_.add_gap(gap); }
+  // All later calls are for the stream `name`.
+  void switch_stream(const std::string& name);
+  // For the segment that is about to be queued. Until the first switch, the result is `segment`.
+  SegmentNumber assign_write_number(SegmentNumber segment);
+  [[nodiscard]] SegmentNumber get_segment_number(SegmentNumber write_number) const;
   // Records that an output has queued `segment`. Its report, which has the present time, waits for confirm_writes.
   void add_queued_segment(const PlayerSegment& segment, TimePoint deadline);
-  // The process was suspended during the write of `segment`, so its report gets the present time.
-  void record_suspended_write(SegmentNumber segment);
-  // Reports the queued segments up to `last_segment` as played.
-  void confirm_writes(SegmentNumber last_segment);
-  // Reports the queued segments up to `last_segment` as played, and the others as skipped.
-  void cancel_writes(SegmentNumber last_segment, const std::string& reason);
+  // The process was suspended during the write of `write_number`, so its report gets the present time.
+  void record_suspended_write(SegmentNumber write_number);
+  // Reports the queued segments up to `last_write_number` as played.
+  void confirm_writes(SegmentNumber last_write_number);
+  // Reports the queued segments up to `last_write_number` as played, and the others as skipped.
+  void cancel_writes(SegmentNumber last_write_number, const std::string& reason);
   // These log and count the skip at once. Its event waits for the reports of the queued segments.
   void report_skip(const SkippedEvent& event, const PlaybackCursor& cursor);
   void report_dropped_segment(const PlayerSegment& segment, const std::string& reason);
@@ -42,7 +49,7 @@ class PlaybackReporter {
   [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
 
  private:
-  // A queued segment has media, a skip has a reason, and any other report has only a cursor.
+  // A queued segment has media, a skip has a reason, and any other report has only a cursor or a stream name.
   struct Report {
     PlayerSegment segment;
     Duration unix_time = read_unix_time();
@@ -52,6 +59,8 @@ class PlaybackReporter {
     std::optional<PlaybackCursor> cursor;
     TimePoint deadline = kNever;
     Duration lateness{};
+    SegmentNumber write_number = 0;
+    std::optional<std::string> next_stream_name;
   };
 
   void drop_segment(Report& report, const std::string& reason);
@@ -69,6 +78,9 @@ class PlaybackReporter {
   std::uint64_t skipped_count_ = 0;
   SegmentNumber last_played_segment_ = 0;
   SegmentNumber last_skipped_segment_ = 0;
+  SegmentNumber last_write_number_ = 0;
+  bool has_unnumbered_stream_ = false;
+  std::map<SegmentNumber, SegmentNumber> write_offsets_{{0, 0}};  // By each stream's first write number; modulo 2^64.
 };
 
 }  // namespace braidcast

@@ -138,12 +138,14 @@ std::vector<WebSocketUrl> parse_websocket_urls(const std::vector<std::string>& t
 ViewerConfig read_access(const AccessOptions& options) {
   const StreamLink link = read_link(options);
   if (options.stream_name) validate_stream_name("--stream", *options.stream_name);
-  if (!options.stream_name && !link.token.credential.claims.covers_stream("")) {
+  if (options.needs_stream && !options.stream_name && !link.token.credential.claims.covers_stream("")) {
     throw UserError("--stream is missing; the token covers no default stream, but names such as {0} and {0}/NAME",
                     link.token.scopes.front().prefix);
   }
+  const ViewerToken token =
+      options.needs_stream ? select_stream(link.token, options.stream_name.value_or("")) : link.token;
   if (!options.websocket_urls.empty()) {
-    return {.token = select_stream(link.token, options.stream_name.value_or("")),
+    return {.token = token,
             .has_sessions = true,
             .websocket_urls = parse_websocket_urls(options.websocket_urls),
             .transport = Transport::kWebSocket};
@@ -153,7 +155,7 @@ ViewerConfig read_access(const AccessOptions& options) {
   }
   const std::vector<std::string>& addresses = options.seeders.empty() ? link.seeders : options.seeders;
   return {
-      .token = select_stream(link.token, options.stream_name.value_or("")),
+      .token = token,
       .bootstrap_seeders = resolve_endpoints(options.seeders.empty() ? "a seeder in the link" : "--seeders", addresses),
       .bootstrap_addresses = addresses};
 }

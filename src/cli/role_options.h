@@ -50,6 +50,8 @@ struct AccessOptions {
   std::vector<std::string> seeders;
   std::optional<std::string> stream_name;
   std::vector<std::string> websocket_urls;  // Only for viewers.
+  bool needs_stream =
+      true;  // Otherwise the token of read_access selects no stream, and need not cover the default one.
 };
 void add_access_options(CLI::App& parser, AccessOptions& options);
 // Returns a configuration with the token and the resolved seeders. Throws UserError.

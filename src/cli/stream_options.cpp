@@ -12,7 +12,7 @@ namespace braidcast {
 
 void add_stream_prefixes_option(CLI::App& parser, std::vector<std::string>& values, const std::string& description) {
   // CLI11's own delimiter drops empty items, so that "--streams ," would select the default.
-  parser.add_option("--streams", values, description)->type_name("PREFIX[,PREFIX...]");
+  parser.add_option("--streams", values, description)->allow_extra_args(false)->type_name("PREFIX[,PREFIX...]");
 }
 
 std::vector<std::string> parse_stream_prefixes(const std::vector<std::string>& values) {

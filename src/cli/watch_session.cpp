@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "cli/key_files.h"
+#include "cli/viewer_reload.h"
 #include "common/error.h"
 #include "media/outputs/player_queue.h"
 #include "runtime/logging/log.h"
@@ -24,19 +24,15 @@ constexpr Duration kHlsEndTimeout = 12s;
 constexpr Duration kMaxEventDelay = PlayerQueue::kMaxLag + 1s;
 constexpr const char* kStalledReason = "player_stalled";
 
-std::vector<Endpoint> list_answering_senders(const ViewerStatistics& statistics) {
-  std::vector<Endpoint> endpoints;
-  for (const SenderStatistics& sender : statistics.senders) {
-    if (!sender.is_suspected) endpoints.push_back(sender.endpoint);
-  }
-  return endpoints;
-}
-
 }  // namespace
 
 WatchSession::WatchSession(const WatchConfig& config)
     : viewer_config_(config.viewer),
       process_(config.role),
+      stream_control_(
+          get_loop(), config.stream_prefixes,
+          {[this] { viewer_->call_node([this](TimePoint now) { viewer_->get_node().request_stream_list(now); }); },
+           [this](const std::string& name) { switch_stream(name); }}),
       status_timer_(get_loop(), [this] { update_status(); }),
       shutdown_timer_(
           get_loop(),
@@ -50,20 +46,22 @@ WatchSession::WatchSession(const WatchConfig& config)
   viewer_.emplace(get_loop(), process_.make_host_config([this](const Event& event) { handle_event(event); }),
                   viewer_config_);
   if (config.http) {
-    http_output_.emplace(*config.http);
+    HttpOutputConfig http = *config.http;
+    if (!config.stream_prefixes.empty())
+      http.handle_control_request = std::bind_front(&StreamControl::handle_request, &stream_control_);
+    http_output_.emplace(http);
     log_info("serving the stream at {}", get_url());
   }
   if (config.cdn_origin) {
     cdn_origin_.emplace(*config.cdn_origin);
     cdn_origin_->set_seeders(config.viewer.bootstrap_seeders);
-    prepare_reload_ = [this, path = config.cdn_secret_path] {
-      return [this, secrets = read_cdn_secrets(path)] {
-        cdn_origin_->set_secrets(secrets);
-        log_info("reloaded {} secrets of --cdn-secret-file", secrets.size());
-      };
-    };
     log_info("serving a CDN at {}", cdn_origin_->get_playlist_url());
   }
+  const auto renew_token = [this](const ViewerToken& token) {
+    viewer_->call_node([&](TimePoint now) { viewer_->get_node().renew_token(now, token); });
+  };
+  prepare_reload_ = make_viewer_reload({config.token_path, renew_token, config.cdn_secret_path,
+                                        [this](const auto& secrets) { cdn_origin_->set_secrets(secrets); }});
   check_distinct_outputs("--output", config.output_path, "--events", config.role.events_path);
   // Last, so that no other usage error creates the file.
   if (!config.output_path.empty()) open_file_output(config.output_path);
@@ -118,6 +116,11 @@ void WatchSession::handle_event(const Event& event) {
     handle_skip(*skipped);
   } else if (const auto* gap = std::get_if<GapEvent>(&event)) {
     reporter_.add_gap(*gap);
+  } else if (const auto* list = std::get_if<StreamListEvent>(&event)) {
+    stream_control_.handle_stream_list(*list);
+  } else if (const auto* renewal = std::get_if<TokenRenewalEvent>(&event)) {
+    log_token_renewal(*renewal);
+    if (cdn_origin_) cdn_origin_->set_token(viewer_->get_node().get_token());
   } else if (std::holds_alternative<StreamEndedEvent>(event)) {
     end_stream();
     log_info("the stream has ended; waiting for the next one");
@@ -132,9 +135,20 @@ void WatchSession::handle_event(const Event& event) {
   }
 }
 
+void WatchSession::switch_stream(const std::string& name) {
+  if (name == get_stream_name()) return;
+  viewer_->call_node([&](TimePoint now) { viewer_->get_node().switch_stream(now, name); });
+  log_info("switching to {}", name.empty() ? "the default stream" : name);
+  reporter_.switch_stream(name);
+  if (http_output_) http_output_->switch_stream();
+  release_gate_ = {};
+  status_tracker_ = StreamStatusTracker(read_clock(), viewer_config_.live_delay);
+  follows_switch_ = true;
+}
+
 void WatchSession::end_stream() {
   if (http_output_) http_output_->end_stream();
-  if (cdn_origin_) cdn_origin_->end_stream();
+  if (cdn_origin_) cdn_origin_->end_stream(get_stream_name());
   save_stream_end();
   status_tracker_.record_end();
 }
@@ -162,40 +176,34 @@ void WatchSession::finish_output(const std::string& error) {
   if (file_output_) {
     reporter_.cancel_writes(file_output_->cancel_writes(), "write_failed");
     if (const std::optional<UndeliveredMedia> media = file_output_->take_truncated_segment())
-      reporter_.report_undelivered(media->segment, "truncated", media->size);
+      reporter_.report_undelivered(reporter_.get_segment_number(media->segment), "truncated", media->size);
   }
   process_.finish_run(viewer_error_);
   process_.finish_run(error);
 }
 
 void WatchSession::play_segment(const PlayedEvent& event) {
-  const auto media = std::make_shared<Bytes>();
-  decrypt_segment(event.segment, viewer_config_.token.content_secret, *media);
-  const Commit& commit = event.segment.commit;
+  PlayerSegment segment =
+      make_player_segment(event, viewer_->get_node().get_token().content_secret, viewer_config_.live_delay);
   const std::optional<SkipReason> skip_reason = release_gate_.check_segment(read_clock(), event);
-  const PlayerSegment segment{.number = commit.descriptor.segment,
-                              .media = media,
-                              .flags = commit.flags,
-                              .follows_gap = event.follows_gap || release_gate_.follows_skip(),
-                              .duration = commit.duration,
-                              .position = commit.descriptor.position,
-                              .group = commit.group,
-                              .ingest_time = commit.descriptor.ingest_time,
-                              .commit = commit,
-                              .local_ingest_time = event.deadline - viewer_config_.live_delay};
+  segment.follows_gap |= release_gate_.follows_skip() || follows_switch_;
   if (skip_reason) {
     status_tracker_.record_skip(read_clock(), *skip_reason);
     return drop_segment(segment, format_skip_reason(*skip_reason));
   }
   status_tracker_.record_play(read_clock());
-  has_released_media_ |= !media->empty();
-  is_input_unverified_ = commit.flags.is_unverified;
-  if (cdn_origin_) cdn_origin_->write_segment(segment, event.deadline - ReleaseGuard::kMinDuration);
+  has_released_media_ |= !segment.media->empty();
+  follows_switch_ = false;
+  is_input_unverified_ = segment.flags.is_unverified;
+  if (cdn_origin_) cdn_origin_->write_segment(segment, event.deadline - ReleaseGuard::kMinDuration, get_stream_name());
   const bool is_served = !http_output_ || http_output_->write_segment(segment);
+  PlayerSegment file_segment = segment;
+  file_segment.number = reporter_.assign_write_number(segment.number);
   // The events describe the file if there is one, since every gap in it must be reported.
-  if (!(file_output_ ? file_output_->write_segment(segment) : is_served)) return drop_segment(segment, kStalledReason);
+  if (!(file_output_ ? file_output_->write_segment(file_segment) : is_served))
+    return drop_segment(segment, kStalledReason);
   reporter_.add_queued_segment(segment, event.deadline);
-  if (!file_output_) reporter_.confirm_writes(segment.number);
+  if (!file_output_) reporter_.confirm_writes(file_segment.number);
   health_.record_play(read_clock());
 }
 
@@ -252,8 +260,9 @@ void WatchSession::update_status() {
   const ViewerStatistics statistics = get_statistics();
   was_refused_ |= statistics.is_waiting;
   save_stream_end();
-  if (cdn_origin_ && statistics.newest_commit.flags.is_end_of_stream) cdn_origin_->confirm_end(statistics.contact_time);
-  if (cdn_origin_) cdn_origin_->set_seeders(list_answering_senders(statistics));
+  if (cdn_origin_ && statistics.newest_commit.flags.is_end_of_stream)
+    cdn_origin_->confirm_end(statistics.contact_time, get_stream_name());
+  if (cdn_origin_) cdn_origin_->set_seeders(statistics.list_answering_senders());
   const StreamStatus status = status_tracker_.update_status(now, statistics);
   if (http_output_) {
     http_output_->update_statistics(statistics, status);
@@ -276,7 +285,7 @@ void WatchSession::update_status() {
 MonitorSnapshot WatchSession::take_snapshot() {
   const ViewerStatistics statistics = get_statistics();
   MonitorSnapshot snapshot{.health_problem = health_.describe_problem(read_clock(), describe_stream_state(state_))};
-  if (snapshot.health_problem.empty() && cdn_origin_ && !cdn_origin_->is_current()) {
+  if (snapshot.health_problem.empty() && cdn_origin_ && !cdn_origin_->is_current(get_stream_name())) {
     snapshot.health_problem = "the CDN origin does not have the live playlist";
   }
   snapshot.add_metric("viewer_played_segments_total", reporter_.get_played_count(), "Segments handed to the player");

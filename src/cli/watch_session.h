@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/playback_reporter.h"
+#include "cli/stream_control.h"
 #include "media/cdn_origin.h"
 #include "media/file_output.h"
 #include "media/http_output.h"
@@ -18,7 +19,9 @@ struct WatchConfig {
   std::string output_path;  // "-" for standard output, or empty for none.
   std::optional<HttpOutputConfig> http;
   std::optional<CdnOriginConfig> cdn_origin;
-  std::string cdn_secret_path;  // Read again after SIGHUP.
+  std::string cdn_secret_path;  // This and the next are read again after SIGHUP.
+  std::string token_path;
+  std::vector<std::string> stream_prefixes;  // Of the streams to which HTTP clients may switch.
 };
 
 // Joins a viewer and its player outputs.
@@ -39,6 +42,8 @@ class WatchSession {
  private:
   void open_file_output(const std::string& path);
   void handle_event(const Event& event);
+  void switch_stream(const std::string& name);
+  [[nodiscard]] const std::string& get_stream_name() { return viewer_->get_node().get_token().stream_name; }
   void end_stream();
   void finish_playback();
   // The error at the end of a stream of which neither this run nor an earlier one has recorded anything, or "".
@@ -59,12 +64,14 @@ class WatchSession {
   ReloadFunction prepare_reload_;
   bool is_shutting_down_ = false;
   bool has_released_media_ = false;
+  bool follows_switch_ = false;  // No segment has been released since.
   bool was_refused_ = false;
   bool is_end_saved_ = false;
   bool is_input_unverified_ = false;
   std::optional<TimePoint> exit_deadline_;  // Set once only HLS players delay the exit.
   std::string viewer_error_;                // Ends the run once the file output has written and reported its queue.
   RoleProcess process_;
+  StreamControl stream_control_;
   std::optional<HttpOutput> http_output_;
   std::optional<CdnOrigin> cdn_origin_;
   std::optional<FileOutput> file_output_;

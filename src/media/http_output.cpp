@@ -44,6 +44,7 @@ class HttpOutput::Server {
   explicit Server(const HttpOutputConfig& config)
       : origin_check_(get_host(config), config.public_urls),
         demo_controls_(config.demo_controls),
+        handle_control_request_(config.handle_control_request),
         server_({"--http", get_host(config), config.port, kMaxConnectionCount, kSendBufferSize, kShutdownTimeout},
                 std::bind_front(&Server::handle_request, this)) {}
 
@@ -70,6 +71,9 @@ class HttpOutput::Server {
         {request.get_header("Host"), request.get_header("Origin"), request.get_header("Sec-Fetch-Site"),
          request.method == "GET" && path == "/" && request.get_header("Sec-Fetch-Dest") == "document"});
     if (!refusal.empty()) return make_http_error(403, refusal);
+    if (handle_control_request_) {
+      if (std::optional<HttpResponse> response = handle_control_request_(request)) return *std::move(response);
+    }
     for (std::size_t index = 0, count = list_demo_seeders().size(); index < count; ++index) {
       if (path == fmt::format("/demo/seeders/{}/kill", index)) return kill_seeder(request, index);
     }
@@ -159,6 +163,7 @@ class HttpOutput::Server {
 
   OriginCheck origin_check_;
   DemoControls demo_controls_;
+  std::function<std::optional<HttpResponse>(const HttpRequest&)> handle_control_request_;
   StreamHub hub_;
   PageStatistics statistics_;
   std::atomic<TimePoint> hls_request_time_ = kDistantPast;
@@ -178,6 +183,8 @@ bool HttpOutput::write_segment(const PlayerSegment& segment) {
 }
 
 void HttpOutput::end_stream() { server_->get_hub().end_stream(); }
+
+void HttpOutput::switch_stream() { server_->get_hub().switch_stream(); }
 
 bool HttpOutput::has_hls_player() const { return server_->has_hls_player(); }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "media/player_segment.h"
+#include "runtime/http/http_message.h"
 #include "viewer/stream_status.h"
 
 namespace braidcast {
@@ -26,6 +27,8 @@ struct HttpOutputConfig {
   std::uint16_t port = 0;                // 0 selects a free port.
   DemoControls demo_controls;            // Empty except in the demo.
   std::vector<std::string> public_urls;  // Of the page, behind proxies.
+  // Optional. It is called on the HTTP thread, and returns std::nullopt for a path that is not its own.
+  std::function<std::optional<HttpResponse>(const HttpRequest&)> handle_control_request;
 };
 
 // Serves the player page (/), continuous MPEG-TS (/stream.ts), HLS (/stream.m3u8) and /statistics.json on its own
@@ -45,6 +48,8 @@ class HttpOutput {
   [[nodiscard]] bool write_segment(const PlayerSegment& segment);
   // Ends the responses of continuous players, and the playlist. Another stream may follow.
   void end_stream();
+  // The next segment is of another stream. Players continue, as after a restart of the encoder.
+  void switch_stream();
   // Whether one waits for the first playlist, or has recently made a request.
   [[nodiscard]] bool has_hls_player() const;
   // As in StreamHub.

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "protocol/records.h"
+#include "protocol/events.h"
 
 namespace braidcast {
 
@@ -24,6 +24,9 @@ struct PlayerSegment {
   // Whether timestamps jump at its start, because of a skip or an encoder restart.
   [[nodiscard]] bool follows_break() const { return follows_gap || flags.is_discontinuity; }
 };
+
+// Decrypts the segment of `event`. Throws UserError for a wrong `content_secret`.
+PlayerSegment make_player_segment(const PlayedEvent& event, const Secret& content_secret, Duration live_delay);
 
 // The last `size` bytes of a segment, which a player has not received.
 struct UndeliveredMedia {

@@ -31,9 +31,11 @@ CdnCredential read_credential(WireReader& reader) {
 
 }  // namespace
 
-CdnCredential derive_cdn_credential(const Credential& credential, std::uint64_t expiry_unix_s) {
-  ByteArray<sizeof expiry_unix_s> context;
+CdnCredential derive_cdn_credential(const Credential& credential, std::uint64_t expiry_unix_s,
+                                    std::string_view stream_name) {
+  Bytes context(sizeof expiry_unix_s);
   WireWriter(context).write_u64(expiry_unix_s);
+  context.insert(context.end(), stream_name.begin(), stream_name.end());
   // The secret already depends on the claims.
   return {credential.claims, expiry_unix_s, derive_mac_key(credential.secret, "cdn credential", context)};
 }

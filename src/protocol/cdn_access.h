@@ -14,14 +14,16 @@ struct CdnCredential {
   bool operator==(const CdnCredential&) const = default;
 };
 
-CdnCredential derive_cdn_credential(const Credential& credential, std::uint64_t expiry_unix_s);
+// With a `stream_name`, it is valid only for that stream. Otherwise it is for all streams of the token.
+CdnCredential derive_cdn_credential(const Credential& credential, std::uint64_t expiry_unix_s,
+                                    std::string_view stream_name = {});
 // The text form is hex digits.
 std::string format_cdn_credential(const CdnCredential& credential);
 std::optional<CdnCredential> parse_cdn_credential(std::string_view text);
 
 enum class AccessResult : std::uint8_t {
   kGranted,
-  kInvalidCredential,  // It is malformed, forged, or from other keys.
+  kInvalidCredential,  // It is malformed, forged, from other keys, or for another stream.
   kExpiredCredential,  // Its token can make another.
   kExpiredToken,
   kRevokedToken,

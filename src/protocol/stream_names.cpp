@@ -51,6 +51,10 @@ std::vector<std::string_view> list_stream_prefixes(std::string_view name) {
   return prefixes;
 }
 
+bool has_any_stream_prefix(std::string_view name, std::span<const std::string> prefixes) {
+  return std::ranges::any_of(prefixes, [&](const std::string& prefix) { return has_stream_prefix(name, prefix); });
+}
+
 bool has_stream_prefix(std::string_view name, std::string_view prefix) {
   return std::ranges::count(list_stream_prefixes(name), prefix) > 0;
 }

@@ -2,6 +2,8 @@
 // The empty name is that of the default stream, and as a prefix it covers every stream.
 #pragma once
 
+#include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -25,5 +27,6 @@ void validate_stream_name(std::string_view parameter, std::string_view name);
 // For a/b: the empty prefix, a and a/b. They are views of `name`.
 [[nodiscard]] std::vector<std::string_view> list_stream_prefixes(std::string_view name);
 [[nodiscard]] bool has_stream_prefix(std::string_view name, std::string_view prefix);
+[[nodiscard]] bool has_any_stream_prefix(std::string_view name, std::span<const std::string> prefixes);
 
 }  // namespace braidcast

@@ -5,11 +5,18 @@
 namespace braidcast {
 namespace {
 
+bool has_proof(const CdnCredential& credential, const Credential& token_credential, std::string_view stream_name) {
+  const CdnCredential expected = derive_cdn_credential(token_credential, credential.expiry_unix_s, stream_name);
+  return sodium_memcmp(credential.proof.data(), expected.proof.data(), expected.proof.size()) == 0;
+}
+
 AccessResult check_credential(const AccessQuery& query, const SeederKey& key, const RevocationLog& revocations,
                               std::uint64_t unix_time_s) {
   const auto& [claims, expiry_unix_s, proof] = query.credential;
-  const CdnCredential expected = derive_cdn_credential(derive_credential(key, claims), expiry_unix_s);
-  if (sodium_memcmp(proof.data(), expected.proof.data(), proof.size()) != 0) return AccessResult::kInvalidCredential;
+  const Credential token_credential = derive_credential(key, claims);
+  if (!has_proof(query.credential, token_credential, "") &&
+      !has_proof(query.credential, token_credential, query.stream_name))
+    return AccessResult::kInvalidCredential;
   if (!claims.covers_stream(query.stream_name)) return AccessResult::kStreamNotInToken;
   const AccessResult result = check_claims(claims, query.stream_name, revocations, unix_time_s);
   return result == AccessResult::kGranted && expiry_unix_s <= unix_time_s ? AccessResult::kExpiredCredential : result;

@@ -63,6 +63,7 @@ void Viewer::switch_stream(TimePoint now, std::string_view name) {
   earlier_played_count_ += playout_->get_played_count();
   earlier_skipped_count_ += playout_->get_skipped_count();
   playout_ = make_playout();
+  playout_->allow_start_lead();
   epoch_reporter_ = std::make_unique<EpochReporter>(fetcher_);
   newest_commit_ = {};
   has_stream_started_ = false;
@@ -241,6 +242,14 @@ void Viewer::handle_welcome(TimePoint now, const ConnectionOffer& offer, const W
 
 void Viewer::handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) {
   refusals_.add_refusal(now, source, refusal);
+}
+
+std::vector<Endpoint> ViewerStatistics::list_answering_senders() const {
+  std::vector<Endpoint> endpoints;
+  for (const SenderStatistics& sender : senders) {
+    if (!sender.is_suspected) endpoints.push_back(sender.endpoint);
+  }
+  return endpoints;
 }
 
 ViewerStatistics Viewer::get_statistics() const {

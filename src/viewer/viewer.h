@@ -67,6 +67,8 @@ struct ViewerStatistics {
   StreamEnd reached_end;            // The last that the playout has reached, or all zeros.
   bool is_waiting = false;          // For room in a full pool.
   bool has_stream_started = false;  // According to a seeder, whose window may be empty by now.
+
+  [[nodiscard]] std::vector<Endpoint> list_answering_senders() const;
 };
 
 // Fetches the stream from several seeders, and plays its segments in order and reports those that it skips.

@@ -28,9 +28,10 @@ def test_roles_follow_a_renumbered_network_and_outlast_sighup(deployment, long_s
     for seeder in local_seeders:
         seeder.wait_for_log(r"registered with the publisher at 127.0.0.1:7000 as 192.0.2.1:")
 
+    expected_logs = {publisher: "warning: ignoring SIGHUP", viewer: "info: the seeders have accepted the token"}
     for process in publisher, viewer, *local_seeders:
         process.send_signal(signal.SIGHUP)
-        process.wait_for_log("info: reloaded" if process in local_seeders else "warning: ignoring SIGHUP")
+        process.wait_for_log(expected_logs.get(process, "info: reloaded"))
 
     # Publication needs three holders, so it continues only if a remote seeder registers again.
     remote.configure_network("address delete 192.0.2.2/24 dev eth0", "address add 192.0.2.12/24 dev eth0")

@@ -76,6 +76,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_encoding(decode_message<Challenge>(payload), payload);
   check_encoding(decode_message<Reset>(payload), payload);
   check_encoding(decode_message<CorruptionReport>(payload), payload);
+  check_encoding(decode_message<StreamList>(payload), payload);
   check_encoding(decode_control_message<Heartbeat>(payload), payload);
   check_encoding(decode_control_message<HeartbeatReply>(payload), payload);
   check_encoding(decode_control_message<EpochReport>(payload), payload);

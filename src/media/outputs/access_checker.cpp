@@ -9,18 +9,22 @@ constexpr Duration kQueryInterval = 100ms;
 }  // namespace
 
 AccessChecker::AccessChecker(const ViewerToken& token, const Secret& entropy, SendFunction send_datagram)
-    : query_{.origin_claims = token.credential.claims, .stream_name = token.stream_name},
-      key_(derive_access_key(token.credential)),
-      send_datagram_(std::move(send_datagram)),
-      first_check_id_(derive_random_seed(entropy, "access check")) {}
+    : send_datagram_(std::move(send_datagram)), first_check_id_(derive_random_seed(entropy, "access check")) {
+  set_token(token);
+}
+
+void AccessChecker::set_token(const ViewerToken& token) {
+  claims_ = token.credential.claims;
+  key_ = derive_access_key(token.credential);
+}
 
 void AccessChecker::set_seeders(std::vector<Endpoint> seeders) {
   if (!seeders.empty()) seeders_ = std::move(seeders);
 }
 
-std::uint64_t AccessChecker::begin_check(TimePoint now, const CdnCredential& credential) {
+std::uint64_t AccessChecker::begin_check(TimePoint now, const CdnCredential& credential, std::string stream_name) {
   for (; !checks_.empty() && checks_.front().deadline + kTimeout < now; ++first_check_id_) checks_.pop_front();
-  checks_.push_back({credential, now + kTimeout, now});
+  checks_.push_back({credential, std::move(stream_name), now + kTimeout, now});
   return first_check_id_ + checks_.size() - 1;
 }
 
@@ -30,10 +34,9 @@ AccessChecker::Outcome AccessChecker::poll_check(TimePoint now, std::uint64_t ch
   check->outcome.is_final |= now >= check->deadline || seeders_.empty();
   if (!check->outcome.is_final && now >= check->query_time) {
     check->query_time = now + kQueryInterval;
-    query_.nonce = check_id;
-    query_.credential = check->credential;
+    const AccessQuery query{check_id, claims_, check->stream_name, check->credential};
     MessageBuffer buffer;
-    send_datagram_(seeders_[(check_id + check->query_count++) % seeders_.size()], encode_message(query_, key_, buffer));
+    send_datagram_(seeders_[(check_id + check->query_count++) % seeders_.size()], encode_message(query, key_, buffer));
   }
   return check->outcome;
 }

@@ -23,10 +23,11 @@ class AccessChecker {
   // `token` is an operator's. `entropy` is fresh for each process.
   AccessChecker(const ViewerToken& token, const Secret& entropy, SendFunction send_datagram);
 
+  void set_token(const ViewerToken& token);
   // An empty list keeps the previous one, because a viewer has no senders between two streams.
   void set_seeders(std::vector<Endpoint> seeders);
   // Returns the ID for poll_check.
-  std::uint64_t begin_check(TimePoint now, const CdnCredential& credential);
+  std::uint64_t begin_check(TimePoint now, const CdnCredential& credential, std::string stream_name);
   // Sends the queries that are due. Call it every few milliseconds until the outcome is final.
   Outcome poll_check(TimePoint now, std::uint64_t check_id);
   void receive_datagram(const Datagram& datagram);
@@ -34,6 +35,7 @@ class AccessChecker {
  private:
   struct Check {
     CdnCredential credential;
+    std::string stream_name;
     TimePoint deadline;
     TimePoint query_time;  // Of the next query.
     std::size_t query_count = 0;
@@ -43,7 +45,7 @@ class AccessChecker {
 
   Check* find_check(std::uint64_t check_id);
 
-  AccessQuery query_;  // The fields that all queries share.
+  Claims claims_;  // Of the origin's token.
   MessageKey key_;
   SendFunction send_datagram_;
   std::vector<Endpoint> seeders_;

@@ -28,18 +28,24 @@ AccessEndpoint::AccessEndpoint(const ViewerToken& token)
       socket_({.uses_gro = false, .uses_gso = false}),
       checker_(token, generate_secret(), std::bind_front(&AccessEndpoint::send_query, this)) {}
 
+void AccessEndpoint::set_token(const ViewerToken& token) {
+  const std::lock_guard lock(mutex_);
+  has_operator_token_ = !token.credential.claims.is_issued;
+  checker_.set_token(token);
+}
+
 void AccessEndpoint::set_seeders(std::vector<Endpoint> seeders) {
   const std::lock_guard lock(mutex_);
   checker_.set_seeders(std::move(seeders));
 }
 
-HttpResponse AccessEndpoint::handle_request(const HttpRequest& request) {
+HttpResponse AccessEndpoint::handle_request(const HttpRequest& request, std::string stream_name) {
+  const std::lock_guard lock(mutex_);
   if (!has_operator_token_)
     return make_http_error(503, "--token-file has a fan's token; expected an operator's to check credentials");
   const std::optional<CdnCredential> credential = parse_cdn_credential(request.get_parameter("credential"));
   if (!credential) return make_access_response(AccessResult::kInvalidCredential);
-  const std::lock_guard lock(mutex_);
-  const std::uint64_t check_id = checker_.begin_check(read_clock(), *credential);
+  const std::uint64_t check_id = checker_.begin_check(read_clock(), *credential, std::move(stream_name));
   return {.poll_response = [this, check_id] { return poll_response(check_id); }};
 }
 

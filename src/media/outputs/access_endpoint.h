@@ -13,9 +13,10 @@ class AccessEndpoint {
  public:
   explicit AccessEndpoint(const ViewerToken& token);
 
+  void set_token(const ViewerToken& token);
   void set_seeders(std::vector<Endpoint> seeders);
   // The response must not outlive this object.
-  HttpResponse handle_request(const HttpRequest& request);
+  HttpResponse handle_request(const HttpRequest& request, std::string stream_name);
 
  private:
   std::optional<HttpResponse> poll_response(std::uint64_t check_id);

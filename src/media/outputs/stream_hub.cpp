@@ -70,6 +70,12 @@ void StreamHub::end_stream() {
   close_queues();
 }
 
+void StreamHub::switch_stream() {
+  const std::lock_guard lock(mutex_);
+  table_cache_ = {};
+  recent_segments_.clear();
+}
+
 void StreamHub::close_hub() {
   const std::lock_guard lock(mutex_);
   is_closed_ = true;

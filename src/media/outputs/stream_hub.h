@@ -27,6 +27,8 @@ class StreamHub {
   bool write_segment(const PlayerSegment& segment);
   // Closes the queues of the connected players, and ends the playlist.
   void end_stream();
+  // Discards what a new player would get of the previous stream.
+  void switch_stream();
   void close_hub();
 
   // Returns null if kMaxPlayerCount are connected. The player is removed when the result is destroyed.

@@ -97,6 +97,10 @@ void EventLog::write_gap(const GapEvent& event, Duration unix_time) {
               unix_time);
 }
 
+void EventLog::write_switched(std::string_view stream_name, Duration unix_time) {
+  write_event("switched", 0, fmt::format(R"(,"stream":"{}")", stream_name), unix_time);
+}
+
 void EventLog::write_undelivered(SegmentNumber segment, std::string_view reason, std::size_t missing_size) {
   write_event("undelivered", segment, fmt::format(R"(,"reason":"{}","missing_bytes":{})", reason, missing_size));
 }

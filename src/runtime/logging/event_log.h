@@ -22,6 +22,8 @@ class EventLog {
   void write_skipped(SegmentNumber segment, std::string_view reason, Duration duration,
                      Duration unix_time = read_unix_time(), bool is_estimate = false);
   void write_gap(const GapEvent& event, Duration unix_time = read_unix_time());
+  // The later events are of `stream_name`. It has the number 0 in place of a segment's.
+  void write_switched(std::string_view stream_name, Duration unix_time);
   // A player lacks the last `missing_size` bytes of `segment`, whatever that segment's other event says.
   void write_undelivered(SegmentNumber segment, std::string_view reason, std::size_t missing_size);
 

@@ -40,6 +40,20 @@ class ViewerPool::Worker {
     });
   }
 
+  void renew_token(const ViewerToken& token) {
+    loop_.post_task([this, token] {
+      for (Slot& slot : slots_) {
+        try {
+          if (slot.viewer)
+            slot.viewer->call_node([&](TimePoint now) { slot.viewer->get_node().renew_token(now, token); });
+          slot.plan.viewer.token = select_stream(token, slot.plan.viewer.token.stream_name);
+        } catch (const UserError& error) {
+          if (slot.plan.host.handle_event) slot.plan.host.handle_event(TokenRenewalEvent{error.what()});
+        }
+      }
+    });
+  }
+
  private:
   struct Slot {
     Slot(Worker& worker, ViewerPlan viewer_plan)
@@ -118,6 +132,10 @@ ViewerPool::ViewerPool(std::vector<ViewerPlan> plans, int thread_count, Callback
 }
 
 ViewerPool::~ViewerPool() = default;
+
+void ViewerPool::renew_token(const ViewerToken& token) {
+  for (const auto& worker : workers_) worker->renew_token(token);
+}
 
 void ViewerPool::begin_shutdown() {
   for (const auto& worker : workers_) worker->begin_shutdown();

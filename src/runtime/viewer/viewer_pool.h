@@ -26,6 +26,8 @@ class ViewerPool {
 
   // May be called from any thread. Afterwards no viewer joins.
   void begin_shutdown();
+  // May be called from any thread. Each running viewer gets a TokenRenewalEvent, and later ones join with `token`.
+  void renew_token(const ViewerToken& token);
 
  private:
   class Worker;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <map>
 
 #include "protocol/part_assembler.h"
 #include "protocol/stream_verifier.h"
@@ -14,17 +15,19 @@ namespace braidcast {
 // byte is passed on by reference, so its viewer neither hashes nor copies it. Any other reaches its viewer unchanged.
 class VerifiedPartCache {
  public:
-  explicit VerifiedPartCache(const ViewerToken& token) : verifier_(token) {}
+  explicit VerifiedPartCache(const ViewerToken& token) : VerifiedPartCache(std::span(&token, 1)) {}
+  // One token for each stream.
+  explicit VerifiedPartCache(std::span<const ViewerToken> tokens);
 
   // The result is valid until the next call.
   Datagram share_packet(const Datagram& datagram);
 
  private:
-  using Key = std::pair<SegmentNumber, int>;
+  using Key = std::tuple<StreamNumber, SegmentNumber, int>;
 
   PartAssembler& get_assembler(const Key& key);
 
-  StreamVerifier verifier_;
+  std::map<StreamNumber, StreamVerifier> verifiers_;
   absl::flat_hash_map<Key, PartAssembler> assemblers_;
   std::deque<Key> keys_;  // Oldest first.
   std::pair<Key, PartAssembler*> last_entry_{};

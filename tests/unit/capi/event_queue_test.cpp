@@ -22,6 +22,8 @@ std::vector<std::string> drain_queue(EventQueue& queue) {
       lines.push_back(fmt::format("{} {}+{}", range->reason, range->first, range->count));
     } else if (const auto* log = std::get_if<LogEvent>(&*event)) {
       lines.push_back(log->message);
+    } else if (const auto* result = std::get_if<SwitchResult>(&*event)) {
+      lines.push_back(result->stream_name + result->error);
     } else {
       lines.emplace_back("finished");
       break;
@@ -88,6 +90,21 @@ TEST(EventQueueTest, KeepsABurstWithOneDeadlineUpToItsOwnLimit) {
     }
     EXPECT_EQ(drain_queue(queue).front(), count == kMaxCount ? "played 0" : "player_stalled 0+64");
   }
+}
+
+TEST(EventQueueTest, SwitchDiscardsTheUnreadMediaAndOutlastsAStalledReader) {
+  EventQueue queue;
+  queue.push_event(make_played_event(100, true));
+  queue.push_switch_result({.error = "refused"});
+  queue.push_event(SkippedEvent{101});
+  queue.push_event(GapEvent{102, 1s, 1s});
+  queue.push_switch_result({"league/b"});
+  for (SegmentNumber segment = 1; segment <= 5; ++segment) {
+    PlayedEvent event = make_played_event(segment, true);
+    event.deadline = TimePoint{segment * 1s};
+    queue.push_event(event);
+  }
+  EXPECT_THAT(drain_queue(queue), ElementsAre("refused", "league/b", "player_stalled 1+4", "played 5 after a gap"));
 }
 
 TEST(EventQueueTest, UnreadSkipsAndMessagesStayBounded) {

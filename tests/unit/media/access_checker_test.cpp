@@ -40,7 +40,7 @@ class AccessCheckerTest : public testing::Test {
                             last_answer_ = answers.emplace_back(seeder, Bytes(answer.begin(), answer.end()));
                           });
     checker.set_seeders({{.port = 1}, {.port = 2}, {.port = 3}});
-    const std::uint64_t check_id = checker.begin_check({}, credential);
+    const std::uint64_t check_id = checker.begin_check({}, credential, origin_token_.stream_name);
     for (TimePoint now; now <= TimePoint{AccessChecker::kTimeout}; now += 5ms) {
       if (const auto outcome = checker.poll_check(now, check_id); outcome.is_final) return outcome.result;
       for (const auto& [source, payload] : std::exchange(answers, {})) checker.receive_datagram({source, payload});
@@ -74,6 +74,16 @@ TEST_F(AccessCheckerTest, GrantsOnlyTheStreamsOfTheToken) {
   EXPECT_EQ(check_access(make_credential(0, {"league"})), kGranted);
   EXPECT_EQ(check_access(make_credential(0, {"cup"})), kStreamNotInToken);
   EXPECT_EQ(check_access(make_credential()), kStreamNotInToken);
+}
+
+TEST_F(AccessCheckerTest, CredentialForOneStreamOpensNoOther) {
+  const ViewerToken token = issue_viewer_token(derive_issuer_key(kKey), 7, 0, 0, {"league"});
+  const CdnCredential credential = derive_cdn_credential(token.credential, kUnixTimeS + 1, "league/a");
+  origin_token_ = select_stream(origin_token_, "league/a");
+  EXPECT_EQ(check_access(credential), kGranted);
+  origin_token_ = select_stream(origin_token_, "league/b");
+  EXPECT_EQ(check_access(credential), kInvalidCredential);
+  EXPECT_EQ(check_access(derive_cdn_credential(token.credential, kUnixTimeS + 1, "league")), kInvalidCredential);
 }
 
 TEST_F(AccessCheckerTest, RefusesACredentialWithAnyChangedDigit) {

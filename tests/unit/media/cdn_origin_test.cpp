@@ -65,6 +65,35 @@ TEST_F(CdnOriginTest, RefusesAStalePlaylistUnlessTheStreamHasEnded) {
   EXPECT_THAT(fetch_path("/stream.m3u8").body, testing::EndsWith("#EXT-X-ENDLIST\n"));
 }
 
+TEST(CdnOriginStreamsTest, ServesEachStreamOnlyInItsDirectory) {
+  CdnOrigin origin({"127.0.0.1", 0, {kNewSecret}, [] { return TimePoint{}; }, {}, {"league"}});
+  const auto fetch_path = [&](const std::string& path) {
+    return fetch_response(origin.get_playlist_url(), {path, {{"Host", "cdn.test"}, {"X-Origin-Secret", kNewSecret}}});
+  };
+  std::map<std::string, std::string> media_paths;
+  for (const std::string name : {"league/a", "league/a/hls"}) {
+    PlayerSegment segment = make_segment({static_cast<std::uint8_t>(name.size())});
+    for (; segment.position < 8s; segment.position += 1s) {
+      segment.group = advance_group(segment.group, true, false);
+      origin.write_segment(segment, {}, name);
+    }
+    const std::string playlist = fetch_path('/' + name + "/stream.m3u8").body;
+    const std::size_t offset = playlist.find("hls/");
+    ASSERT_NE(offset, std::string::npos) << name;
+    media_paths[name] = playlist.substr(offset, playlist.find('\n', offset) - offset);
+    EXPECT_EQ(fetch_path('/' + name + '/' + media_paths[name]).status, 200);
+  }
+  EXPECT_EQ(fetch_path("/league/a/" + media_paths["league/a/hls"]).status, 404);
+  EXPECT_EQ(fetch_path("/league/later/stream.m3u8").status, 503);
+  for (const char* path : {"/stream.m3u8", "//stream.m3u8", "/cup/stream.m3u8", "/league/b/../a/stream.m3u8"})
+    EXPECT_EQ(fetch_path(path).status, 404) << path;
+  EXPECT_THAT(fetch_path("/access?credential=00").body, testing::HasSubstr("directory is missing"));
+  EXPECT_EQ(fetch_path("/access?credential=00&directory=/cup/").status, 403);
+  EXPECT_EQ(fetch_path("/access?credential=00&directory=/league/a/").status, 401);
+  origin.remove_stream("league/a");
+  EXPECT_EQ(fetch_path("/league/a/" + media_paths["league/a"]).status, 404);
+}
+
 TEST(CdnSecretsTest, AcceptsFilesAsEditorsSaveThemAndRefusesWeakSecrets) {
   EXPECT_THAT(parse_cdn_secrets("\xEF\xBB\xBF" + kOldSecret + " \r\n\r\n\t" + kNewSecret),
               testing::ElementsAre(kOldSecret, kNewSecret));
