@@ -56,6 +56,33 @@ Bounds are 12 s wider wherever timestamps disagree with the clocks, because a co
 - An input that ended during the omission ended the stream "at the next byte", and lost 3 s without a report. The checker does not judge the skips after the last segment of a loop; an old test found it.
 - For a loop of under 1 s on plain UDP, passing each datagram's third occurrence left gaps of 2 s, because the second iteration had passed in part. The datagram that begins the count of PATs now restarts the filter.
 
+## Measuring the lag instead of assuming the worst
+
+The cost above was a regression: one multicast feed lost 12 s at a takeover, and 13 tests were relaxed or given a declaration. The proof behind it covers only the bytes of the
+transport stream. A publisher observes more, so each item below now yields the same `known_lag` as a declaration, and the rules after it are unchanged.
+
+| evidence | what is signed | the history that it cannot exclude |
+| --- | --- | --- |
+| The digest of the numbered RTP packet that begins a segment | 4 bytes | A capture that is replayed with its numbers, until it has repeated once in the buffer. |
+| The UDP flow: the sender's socket, and the group, or the port in one network namespace of one boot | 4 bytes | A relay that keeps its socket and changes its delay by whole iterations. A running publisher makes the same assumption. |
+| Both feeds begin with one segment within 750 ms, from pipes or after 1.5 s of silence | a flag | Both paths come up together, at one byte of different iterations. |
+| A takeover within a run dates one byte on both paths | nothing | None beyond those of the earlier lag. |
+
+With a known lag, irregular timestamps no longer overrule the clocks. They had made a restart on a loop "continue at the next byte" with an estimate of 0.
+
+Rejected by reasoning:
+
+- One sender's socket alone. A relay can delay one of its destinations.
+- A common first segment at any lag. It would make a late standby exact, but a path that comes up at the first byte of a later iteration gives the same input, and an SRT
+  sender in a shell loop always connects there.
+- A common first segment without the silence. Two publishers that restart together on a running loop join at the same keyframe of a server's cache, whatever their lags.
+  `SimultaneousJoinOfARunningLoopIsNoCommonStart` has that history.
+- Sender jitter as a fingerprint of the iteration. It gives a probability, and a delay line need not keep it.
+- A narrower maximum where regular timestamps disagree with the clocks. `expect_loop_gives_same_commits` shows a copy that is 12 s early on a loop in its first iteration. It gives
+  the same commits, and its loss is within 0.8 s of the maximum. On a common flow, the three tests have their former widths again.
+
+What remains unknown is a restart on SRT, RTMP or a pipe, and a standby that joins those or unicast UDP during a loop. `UndeclaredDelayOfOneIterationGivesTheSameCommits` is the proof.
+
 ## A late standby's first 24 s
 
 A single match outside the dating tolerance is now exact if both inputs have the same first byte, or if the timestamps have been regular for the lag plus

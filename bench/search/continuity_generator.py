@@ -5,6 +5,7 @@ from search.generator import DOWN_ACTIONS, ScenarioGenerator, Table
 SITES = ("east", "west")
 INTERRUPTIONS = ("stall", "restart")
 LIVE_FEED_KEYS = ("standby_feed", "standby_offset_ms")
+FEED_TRANSPORTS = ("srt", "srt", "udp", "rtp")
 MAX_COPY_LAG_MS = 12000
 # Late enough that a standby with a late copy can have measured its delay, or early enough that it cannot.
 FIRST_FAULT_RANGES_S = ((0.3, 4), (4, 14), (26, 32))
@@ -97,6 +98,8 @@ class ContinuityScenarioGenerator(ScenarioGenerator):
             scenario["stream"]["input"] = "file"
             scenario["encoder"] = [period for period in scenario["encoder"] if period["action"] not in INTERRUPTIONS]
             scenario["publisher"] = {key: value for key, value in publisher.items() if key not in LIVE_FEED_KEYS}
+        else:
+            publisher["feed_transport"] = ScenarioGenerator(self.seed + 2**33).random.choice(FEED_TRANSPORTS)
         return scenario
 
 

@@ -127,7 +127,9 @@ void PublishSession::handle_input_event(const InputEvent& event) {
     });
   } else if (const auto* transport = std::get_if<InputTransport>(&event)) {
     is_input_verified_ = transport->is_verified;
-    publisher_.get_node().set_input_transport(transport->is_verified, transport->delay);
+    publisher_.get_node().set_input_transport(transport->is_verified, transport->delay, transport->flow);
+  } else if (const auto* datagram = std::get_if<InputDatagram>(&event)) {
+    publisher_.get_node().record_datagram(datagram->arrival_time, datagram->digest);
   } else if (std::holds_alternative<InputLoss>(event)) {
     publisher_.call_node([&](TimePoint now) { publisher_.get_node().add_input_loss(now); });
   } else if (const auto* hold = std::get_if<InputHold>(&event)) {

@@ -103,6 +103,7 @@ class Input::Reader {
   void forward_run(PacketRun run) {
     if (run.transport) report_transport(*run.transport);
     run.ingest_time = input_time_ = std::max(input_time_, run.ingest_time);
+    if (run.rtp_digest != 0) report_datagram(run);
     // Nothing takes over from a file, so it keeps all of its filler.
     const std::optional<PacketRun> passed =
         kind_ == InputKind::kFile ? std::move(run) : gate_.filter_run(std::move(run));
@@ -121,8 +122,15 @@ class Input::Reader {
     context_.handle_event(InputHold{time});
   }
 
-  void report_transport(const InputTransport& transport) const {
-    if (!transport.is_verified) {
+  // Every publisher selects the same packets, and each segment but one after a timeout begins in one of them.
+  void report_datagram(const PacketRun& run) const {
+    bool starts_unit = false;
+    visit_packets(run.packets, [&](TsPacket packet) { starts_unit |= packet.starts_unit(); });
+    if (starts_unit) context_.handle_event(InputDatagram{run.ingest_time, run.rtp_digest});
+  }
+
+  void report_transport(const InputTransport& transport) {
+    if (std::exchange(is_verified_, transport.is_verified) && !transport.is_verified) {
       context_.log_warning(
           "input is unverified: plain UDP has no sequence numbers, so some losses, duplicates and reorderings cannot "
           "be "
@@ -213,6 +221,7 @@ class Input::Reader {
   TimePoint input_time_ = kDistantPast;  // All input up to this time has been processed.
   TimePoint last_media_time_{};
   TimePoint hold_report_time_ = kDistantPast;
+  bool is_verified_ = true;
   std::string stall_cause_;         // Empty while media arrives.
   std::size_t discarded_size_ = 0;  // Not yet reported.
   Duration gap_duration_{};         // The same.

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <string>
 #include <variant>
 
 #include "protocol/events.h"
@@ -16,6 +17,7 @@ enum class InputKind : std::uint8_t { kFile, kPipe, kNetwork };
 struct InputTransport {
   bool is_verified = true;  // Sequence numbers reveal every loss. False for plain UDP.
   Duration delay{};         // The negotiated SRT latency. Ingest times include it.
+  std::string flow;         // Names the sender's socket and the destination of UDP or RTP. Otherwise empty.
 
   bool operator==(const InputTransport&) const = default;
 };
@@ -67,9 +69,15 @@ struct InputHold {
   TimePoint arrival_time{};
 };
 
+// An RTP packet in which a table or a PES packet begins. It precedes the MediaChunk with its payload.
+struct InputDatagram {
+  TimePoint arrival_time{};
+  std::uint64_t digest = 0;  // See RtpPacket.
+};
+
 // A FinishedEvent reports only an error. Nothing follows it, or a SegmentEnd with is_end_of_stream.
-using InputEvent =
-    std::variant<InputTransport, MediaChunk, SegmentEnd, InputBreak, InputLoss, InputHold, LogEvent, FinishedEvent>;
+using InputEvent = std::variant<InputTransport, MediaChunk, SegmentEnd, InputBreak, InputLoss, InputHold, InputDatagram,
+                                LogEvent, FinishedEvent>;
 using InputEventHandler = std::function<void(InputEvent)>;
 
 }  // namespace braidcast

@@ -77,7 +77,8 @@ Duration compute_interval(const Commit& played, const Commit& candidate, Duratio
 }
 
 LagRange get_lag_range(const Commit& played, const Commit& candidate) {
-  const bool is_one_path = played.descriptor.epoch == candidate.descriptor.epoch;
+  const bool is_one_path =
+      played.descriptor.epoch == candidate.descriptor.epoch || played.feed.has_flow(candidate.feed.flow);
   return is_one_path || played.flags.is_delay_declared || candidate.flags.is_delay_declared ? kKnownLag : kUnknownLag;
 }
 
@@ -182,7 +183,9 @@ std::optional<Gap> measure_unproven_gap(const Commit& earlier, Duration interval
     return std::nullopt;
   }
   Duration estimate = interval;
-  if (lag <= kUnknownLag.max) {
+  // A known lag outweighs timestamps that may be those of a loop.
+  const bool is_lag_known = lags.min >= kKnownLag.min && lags.max <= kKnownLag.max;
+  if (lag <= (!is_regular && is_lag_known ? kKnownLag : kUnknownLag).max) {
     if (timestamp_step < -kCutTolerance) return std::nullopt;
     estimate = timestamp_step < kCutTolerance ? 0s : timestamp_step.value();
   }

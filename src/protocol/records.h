@@ -19,6 +19,7 @@ struct SegmentFlags {
   // Its feed's timestamps have stopped or jumped within the longest lag of a copy, so they cannot show one.
   bool has_irregular_timestamps = false;
   bool is_delay_declared = false;  // An operator has stated the delay of its feed.
+  bool is_feed_start = false;      // Its publisher was already waiting when the feed began with this segment.
 
   bool operator==(const SegmentFlags&) const = default;
 };
@@ -77,6 +78,15 @@ struct StreamHistory {
   bool operator==(const StreamHistory&) const = default;
 };
 
+// What a transport without a buffer says about the delay of a live feed. Both are keyed digests, and 0 stands for none.
+struct FeedIdentity {
+  std::uint32_t flow = 0;      // Of the UDP sender and destination. All receivers of one flow have one delay.
+  std::uint32_t datagram = 0;  // Of the numbered RTP packet with which a segment begins, which no loop repeats.
+
+  [[nodiscard]] bool has_flow(std::uint32_t other_flow) const { return flow != 0 && flow == other_flow; }
+  bool operator==(const FeedIdentity&) const = default;
+};
+
 // States that a segment is published.
 struct Commit {
   using Extensions = RecordExtensions<24>;
@@ -100,6 +110,7 @@ struct Commit {
   std::uint32_t head_digest = 0;       // See media_digest.h.
   std::uint64_t file_fingerprint = 0;  // 0 for live input.
   BroadcastId broadcast_id = 0;
+  FeedIdentity feed;  // Empty if it has a file fingerprint.
   Signature signature{};
   Extensions extensions;
 

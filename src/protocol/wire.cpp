@@ -169,8 +169,10 @@ void WireWriter::write_commit(const Commit& commit) {
   write_u32(static_cast<std::uint32_t>(commit.ingest_delay.count()));
   write_u32(commit.head_digest);
   const bool has_error = commit.position_error != PositionError{};
+  const bool is_identified = commit.feed != FeedIdentity{};
   write_u8(pack_flags(commit.flags.is_unverified, has_error, commit.file_fingerprint != 0, commit.broadcast_id != 0,
-                      commit.flags.has_irregular_timestamps, commit.flags.is_delay_declared));
+                      commit.flags.has_irregular_timestamps, commit.flags.is_delay_declared, commit.flags.is_feed_start,
+                      is_identified));
   if (has_error) {
     write_short_duration(*this, commit.position_error.max_excess);
     write_short_duration(*this, commit.position_error.max_deficit);
@@ -178,6 +180,10 @@ void WireWriter::write_commit(const Commit& commit) {
   }
   if (commit.file_fingerprint != 0) write_u64(commit.file_fingerprint);
   if (commit.broadcast_id != 0) write_u32(commit.broadcast_id);
+  if (is_identified) {
+    write_u32(commit.feed.flow);
+    write_u32(commit.feed.datagram);
+  }
   write_record_extensions(commit.extensions);
   write_bytes(commit.signature);
 }
@@ -214,11 +220,14 @@ Commit WireReader::read_commit() {
   bool has_error = false;
   bool is_file = false;
   bool is_named = false;
+  bool is_identified = false;
   read_flags(commit.flags.is_unverified, has_error, is_file, is_named, commit.flags.has_irregular_timestamps,
-             commit.flags.is_delay_declared);
+             commit.flags.is_delay_declared, commit.flags.is_feed_start, is_identified);
   if (has_error) commit.position_error = {read_short_duration(*this), read_short_duration(*this), read_u16()};
   if (is_file) commit.file_fingerprint = read_u64();
   if (is_named) commit.broadcast_id = read_u32();
+  if (is_identified) commit.feed = {read_u32(), read_u32()};
+  require_condition(is_identified == (commit.feed != FeedIdentity{}) && !(is_identified && is_file));
   require_condition(has_error == (commit.position_error != PositionError{}) &&
                     is_file == (commit.file_fingerprint != 0) && is_named == (commit.broadcast_id != 0));
   read_record_extensions(commit.extensions);

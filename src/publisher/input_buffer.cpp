@@ -138,7 +138,15 @@ void InputBuffer::remove_old_segments() {
           (segments_.size() > kMinTimedSegmentCount &&
            segments_.back().get_ingest_time() - segments_[1].get_ingest_time() > retention_duration_))) {
     segments_.pop_front();
+    std::erase_if(datagram_times_, [&](const auto& each) { return each.second < segments_[0].get_ingest_time(); });
   }
+}
+
+std::uint32_t InputBuffer::find_first_datagram(const InputSegment& segment) const {
+  const auto get_distance = [&](const auto& each) { return abs(each.second - segment.get_ingest_time()); };
+  const auto datagram = std::ranges::min_element(datagram_times_, {}, get_distance);
+  const bool is_near = datagram != datagram_times_.end() && get_distance(*datagram) <= kMaxTimestampError;
+  return is_near && find_datagram_time(datagram->first) ? datagram->first : 0;
 }
 
 const InputSegment& InputBuffer::get_segment_at(InputOffset offset) const {

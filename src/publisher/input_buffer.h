@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "protocol/feed_lock.h"
@@ -52,6 +53,7 @@ class InputBuffer {
   void append_media(TimePoint ingest_time, ByteView media);
   void finish_segment(TimePoint now, SegmentFlags flags, Duration duration, MediaTimestamp end_timestamp);
   void add_gap(const Gap& gap, Junction junction);
+  void add_datagram(TimePoint arrival_time, std::uint32_t id) { datagram_times_.emplace(id, arrival_time); }
   void record_timestamp_jump() { regular_position_ = get_finished_position() + kUnknownLag.max; }
   // Adds a cut at `offset`, which has media time `position`, unless there is one.
   void split_segment(InputOffset offset, Duration position);
@@ -82,6 +84,12 @@ class InputBuffer {
   [[nodiscard]] bool follows_timestamp_jump(const InputSegment& segment) const {
     return segment.position < regular_position_;
   }
+  // The FeedIdentity::datagram with which `segment` begins, or 0.
+  [[nodiscard]] std::uint32_t find_first_datagram(const InputSegment& segment) const;
+  // Returns std::nullopt unless it has arrived exactly once.
+  [[nodiscard]] std::optional<TimePoint> find_datagram_time(std::uint32_t id) const {
+    return datagram_times_.count(id) == 1 ? std::optional(datagram_times_.find(id)->second) : std::nullopt;
+  }
   [[nodiscard]] bool contains_range(InputOffset offset, std::size_t size) const;
   // Whether the first bytes of `commit` are at `offset`.
   [[nodiscard]] bool has_head(const MacKey& key, const Commit& commit, InputOffset offset) const;
@@ -93,6 +101,7 @@ class InputBuffer {
  private:
   Duration retention_duration_;
   std::deque<InputSegment> segments_;
+  std::multimap<std::uint32_t, TimePoint> datagram_times_;
   InputOffset start_offset_ = 0;
   std::optional<Gap> gap_;  // This and the next are of the next segment.
   Junction junction_ = Junction::kSameRun;

@@ -382,7 +382,9 @@ void InputSequencer::finish_segment(TimePoint now, const InputSegment& segment) 
   SegmentFlags flags = segment.flags;
   flags.has_irregular_timestamps = !config_.file && (is_looping || buffer_.follows_timestamp_jump(segment));
   flags.is_delay_declared = config_.declared_feed_delay.has_value();
-  pipeline_.finish_segment(finish_time, segment, flags, is_looping ? 0 : segment.end_timestamp);
+  flags.is_feed_start = segment.offset == 0 && tracker_.has_seen_feed_start();
+  pipeline_.finish_segment(finish_time, segment, flags, is_looping ? 0 : segment.end_timestamp,
+                           {tracker_.get_flow(), buffer_.find_first_datagram(segment)});
   pending_locations_[pipeline_.get_next_segment() - 1] = {
       {segment.get_end_offset(), position_offset_, ingest_time_}, offer_time_, segment.input_run};
   // The last segment may be empty.

@@ -1,6 +1,9 @@
 // How a Publisher takes its input, and exits when that ends.
 #include <fmt/core.h>
 
+#include <bit>
+
+#include "protocol/wire.h"
 #include "publisher/publisher.h"
 
 namespace braidcast {
@@ -10,6 +13,8 @@ namespace {
 constexpr Duration kMinContinuationDuration = 250ms;
 // An active publisher with the same input would have published it within this time.
 constexpr Duration kMaxPublicationDelay = 1s;
+// A feed that is already running reaches a new process within this time, also if its sender has to reconnect.
+constexpr Duration kMinStartSilence = 2 * kDatingTolerance;
 
 }  // namespace
 
@@ -31,6 +36,8 @@ void Publisher::record_input_arrival(TimePoint arrival_time) {
     segment_before_input_ = epoch_controller_.get_newest_commit_segment();
     // A pipe that was empty when it was first read begins only now.
     if (!input_config_.file) sequencer_.get_tracker().record_input_start(arrival_time - kMaxFeedOffset <= ready_time_);
+    if (!input_config_.file && (input_config_.is_input_finite || arrival_time - kMinStartSilence > start_time_))
+      sequencer_.get_tracker().record_feed_start(arrival_time);
   }
   input_.record_arrival(std::max(arrival_time, held_input_time_));
   sequencer_.record_input_start(input_.first_arrival_time);
@@ -65,9 +72,15 @@ void Publisher::add_input_gap(TimePoint now, const Gap& gap, Junction junction) 
   sequencer_.get_buffer().add_gap(gap, junction);
 }
 
-void Publisher::set_input_transport(bool is_verified, Duration delay) {
+void Publisher::set_input_transport(bool is_verified, Duration delay, std::string_view flow) {
   is_input_verified_ = is_verified;
-  sequencer_.get_tracker().set_transport_delay(delay);
+  sequencer_.get_tracker().set_transport(
+      delay, flow.empty() ? 0 : compute_head_digest(input_config_.digest_key, view_bytes(flow)));
+}
+
+void Publisher::record_datagram(TimePoint arrival_time, std::uint64_t digest) {
+  const auto bytes = std::bit_cast<ByteArray<sizeof(digest)>>(digest);
+  sequencer_.get_buffer().add_datagram(arrival_time, compute_head_digest(input_config_.digest_key, bytes));
 }
 
 void Publisher::update_feed_problem() {
@@ -78,8 +91,7 @@ void Publisher::update_feed_problem() {
   if (!feed_problem_.empty()) return;
   feed_problem_ = fmt::format(
       "the feed loops, and its iteration is unknown, so a takeover omits about {} s; expected each path's true delay "
-      "in "
-      "its publisher's --feed-delay-ms, which may be 0",
+      "in its publisher's --feed-delay-ms, which may be 0",
       kMaxCopyLag / 1s);
   output_.emit_event(LogEvent{LogEvent::Level::kWarning, feed_problem_});
 }

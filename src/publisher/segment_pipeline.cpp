@@ -80,7 +80,7 @@ void SegmentPipeline::append_media(ByteView media) {
 }
 
 void SegmentPipeline::finish_segment(TimePoint finish_time, const InputSegment& input, SegmentFlags flags,
-                                     MediaTimestamp end_timestamp) {
+                                     MediaTimestamp end_timestamp, FeedIdentity feed) {
   window_.add_part(sealer_.value().seal_last_part());
   previous_digest_ = open_commit_.digest = sealer_.value().get_digest();
   sealer_.reset();
@@ -89,6 +89,7 @@ void SegmentPipeline::finish_segment(TimePoint finish_time, const InputSegment& 
   open_commit_.media_size = static_cast<std::uint32_t>(input.media.size());
   open_commit_.duration = input.duration;
   open_commit_.flags = flags;
+  open_commit_.feed = input.media.empty() ? FeedIdentity{} : feed;
   open_commit_.end_timestamp = end_timestamp;
   open_commit_.head_digest = compute_head_digest(digest_key_, input.media);
   pending_segments_.push_back({open_commit_, compute_sha256(input.media), finish_time, open_junction_});

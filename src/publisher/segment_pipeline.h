@@ -41,7 +41,7 @@ class SegmentPipeline {
   void append_media(ByteView media);
   // All of the media of `input` has been appended.
   void finish_segment(TimePoint finish_time, const InputSegment& input, SegmentFlags flags,
-                      MediaTimestamp end_timestamp);
+                      MediaTimestamp end_timestamp, FeedIdentity feed);
   [[nodiscard]] bool has_open_segment() const { return sealer_.has_value(); }
 
   // The oldest finished segment that is not yet published.

@@ -90,10 +90,11 @@ void StreamTracker::update_locks(TimePoint now) {
                   (clock != clock_offsets_.end() ? clock->second : config_.clock_offset)};
     RunState& run = runs[commit.run];
     PathState& path = paths[commit.descriptor.epoch];
-    const auto get_known_lag = [&] {
-      const bool is_declared = config_.declared_feed_delay || commit.flags.is_delay_declared;
-      return is_declared ? path.measured_lag.value_or(0s) : path.measured_lag;
-    };
+    const bool is_declared =
+        config_.declared_feed_delay || commit.flags.is_delay_declared || commit.feed.has_flow(flow_);
+    const auto get_known_lag = [&] { return is_declared ? path.measured_lag.value_or(0s) : path.measured_lag; };
+    if (const std::optional<Duration> lag = measure_lag(record, is_declared ? nullptr : run.record))
+      path.measured_lag = lag;
     run.regular_duration = commit.flags.has_irregular_timestamps ? 0s : run.regular_duration + commit.duration;
     // Only a proof is final. The input that follows may still change any other lock.
     if ((!record.location || record.lock.value().evidence != Evidence::kProven) && is_concurrent(commit)) {
@@ -115,6 +116,22 @@ void StreamTracker::update_locks(TimePoint now) {
     if (record.location) run.located_record = &record;
     if (config_.is_input_finite) ranges_.add_commit(commit);
   }
+}
+
+std::optional<Duration> StreamTracker::measure_lag(const Record& record, const Record* previous) const {
+  const Commit& commit = record.commit;
+  if (const std::optional<TimePoint> time = buffer_.find_datagram_time(commit.feed.datagram))
+    return *time - record.declared_time;
+  // Two feeds that begin with the same segment at the same time are in the same iteration.
+  if (commit.flags.is_feed_start && feed_start_time_ && record.search.has_match_at(0) &&
+      abs(*feed_start_time_ - record.declared_time) <= kDatingTolerance)
+    return *feed_start_time_ - record.declared_time;
+  // A successor that continues the run has dated the byte that follows its predecessor's last.
+  if (previous == nullptr || !previous->known_lag || previous->commit.descriptor.epoch == commit.descriptor.epoch ||
+      previous->commit.get_end_offset() != commit.offset || previous->commit.position_error != commit.position_error ||
+      !(clock_offsets_.contains(previous->commit.descriptor.epoch) || previous->commit.feed.has_flow(flow_)))
+    return std::nullopt;
+  return previous->get_expected_time() + previous->commit.duration - record.declared_time;
 }
 
 void StreamTracker::remove_refuted_alignments(Record& record) const {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "publisher/published_ranges.h"
 #include "publisher/segment_search.h"
@@ -65,7 +66,9 @@ class StreamTracker {
   // `clock_offset` is the clock of `epoch` minus the node's. Without it, the wall clock dates commits and proves
   // nothing.
   void set_clock_offset(SegmentNumber epoch, Duration clock_offset) { clock_offsets_[epoch] = clock_offset; }
-  void set_transport_delay(Duration delay) { transport_delay_ = delay; }
+  void set_transport(Duration delay, std::uint32_t flow) { std::tie(transport_delay_, flow_) = std::pair(delay, flow); }
+  // See SegmentFlags::is_feed_start.
+  void record_feed_start(TimePoint time) { feed_start_time_ = time; }
   // The newest commit is that of the pool, and not just of one seeder that may lag. So is `highest_epoch`.
   // With `follows_process_start`, this publisher was running before that commit, even if it reached no seeder.
   void join_stream(SegmentNumber highest_epoch, bool follows_process_start);
@@ -80,6 +83,8 @@ class StreamTracker {
     return records_.empty() ? nullptr : &records_.rbegin()->second.commit;
   }
   [[nodiscard]] Duration get_feed_delay() const { return config_.declared_feed_delay.value_or(transport_delay_); }
+  [[nodiscard]] std::uint32_t get_flow() const { return flow_; }
+  [[nodiscard]] bool has_seen_feed_start() const { return feed_start_time_.has_value(); }
   // The newest that satisfies `predicate`, or null.
   [[nodiscard]] const Record* find_record(const std::function<bool(const Record&)>& predicate) const;
   // Null unless the segment ends within the buffer.
@@ -103,12 +108,14 @@ class StreamTracker {
  private:
   // What the commits of one epoch have shown so far about the lag of this input behind their publisher's.
   struct PathState {
-    std::optional<Duration> measured_lag;  // By an exact lock.
+    std::optional<Duration> measured_lag;  // By an exact lock, or by measure_lag.
     bool is_contradicted = false;          // The input lacks the stream's bytes at the measured or declared lag.
     LagRange lags = kUnknownLag;           // Those that no comparison has refuted.
   };
 
   void detect_missed_end(TimePoint now);
+  // From evidence that a loop does not repeat. `previous` is the last record of the same run, or null.
+  [[nodiscard]] std::optional<Duration> measure_lag(const Record& record, const Record* previous) const;
   void remove_refuted_alignments(Record& record) const;
   void update_live_lock(TimePoint now, Record& record, LockContext context, PathState& path);
   void update_file_lock(Record& record);
@@ -122,6 +129,8 @@ class StreamTracker {
   std::map<SegmentNumber, Duration> clock_offsets_;  // By epoch.
   std::set<RunId> other_file_runs_;
   Duration transport_delay_{};
+  std::uint32_t flow_ = 0;
+  std::optional<TimePoint> feed_start_time_;
   SegmentNumber first_concurrent_segment_ = UINT64_MAX;
   std::optional<Commit> seen_commit_;  // The newest at the last update.
   SegmentNumber missed_timeline_ = 0;

@@ -193,6 +193,7 @@ class Planner {
   // Encoders start at equal timestamps, so only the bytes of a whole segment tell a late copy from a restart.
   [[nodiscard]] bool may_share_timestamps() const {
     if (context_.config.file || commit_.end_timestamp == 0 || is_looping_) return false;
+    if (!is_dated() && record_.known_lag && commit_.flags.has_irregular_timestamps) return false;
     const auto last = std::find_if(buffer_.get_segments().rbegin(), buffer_.get_segments().rend(),
                                    [](const InputSegment& each) { return each.end_timestamp != 0; });
     const bool is_behind = last != buffer_.get_segments().rend() &&

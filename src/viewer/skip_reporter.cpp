@@ -190,6 +190,11 @@ bool SkipReporter::align_with_successor(const TimelineEntry& entry) {
   if (!newest || newest->commit.descriptor.epoch < entry.epoch)
     return entry.segment != entry.epoch || run_time_ >= entry.local_ingest_time + live_delay_ / 2;
   const Commit& commit = newest->commit;
+  // Regular timestamps that confirm the positions show a late copy, whose segments the viewer has had.
+  const std::optional<Duration> step = compute_timestamp_step(reference, commit.end_timestamp, commit.duration);
+  if (step && !reference.flags.has_irregular_timestamps &&
+      abs(*step - (commit.descriptor.position - reference.get_end_position())) <= kMaxEstimateError)
+    return true;
   if (commit.descriptor.epoch == entry.epoch && interval - commit.ingest_delay >= -kMaxEstimateError &&
       commit.position_error.unbounded_count > reference.position_error.unbounded_count) {
     cursor_.align_with_segment(entry.descriptor.value(), entry.local_ingest_time, 0s);

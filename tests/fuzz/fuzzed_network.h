@@ -118,13 +118,14 @@ class FuzzedNetwork {
 
   static Endpoint make_endpoint(int index) { return Endpoint::from_ipv4(0x0A000001, index + 1); }
 
-  // Both publishers receive the same live feed.
+  // Both publishers receive the same multicast feed, whose bytes loop.
   void ingest_media() {
     constexpr MediaTimestamp kTicksPerSegment = 90'000;
     const std::size_t offset = chunk_index_ % kChunkCount * kPacketMediaSize;
     for (const int index : {kPublisherIndex, kStandbyIndex}) {
       Host& host = hosts_[index];
       auto& publisher = static_cast<Publisher&>(*host.node);
+      publisher.set_input_transport(true, 0s, "multicast");
       if (offset == 0 && std::exchange(host.is_segment_open, true))
         publisher.finish_segment(now_, {.starts_with_keyframe = true}, 1s,
                                  chunk_index_ / kChunkCount * kTicksPerSegment);

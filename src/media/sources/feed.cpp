@@ -21,6 +21,7 @@ constexpr Duration kMaxDuplicateDuration = RtpReceiver::kMergeTimeout / 2;
 Feed::Feed(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet)
     : name_(message.sender + (rtp_packet ? " over RTP" : "")),
       transport_{message.is_numbered || rtp_packet, message.delay} {
+  if (!message.destination.empty()) transport_.flow = fmt::format("{} to {}", message.sender, message.destination);
   if (rtp_packet) rtp_.emplace(message.arrival_time, *rtp_packet);
 }
 
@@ -67,7 +68,8 @@ void Feed::process_timeouts(TimePoint now) {
     const bool has_overflowed =
         run->continuity == Continuity::kAfterLoss && run->ingest_time - overflow_time_ < RtpReceiver::kMergeTimeout;
     append_data(run->packets, {.ingest_time = run->ingest_time,
-                               .continuity = has_overflowed ? Continuity::kBroken : run->continuity});
+                               .continuity = has_overflowed ? Continuity::kBroken : run->continuity,
+                               .rtp_digest = run->rtp_digest});
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <set>
 #include <string>
+#include <string_view>
 #include <utility>
 
 #include "media/sources/repeat_filter.h"
@@ -17,8 +18,9 @@ struct SenderMessage {
   Bytes bytes;
   TimePoint arrival_time{};
   Continuity continuity = Continuity::kContinuous;  // kBroken means that the socket overflowed, for all its senders.
-  bool is_numbered = false;  // The transport puts messages in order, and marks every loss in `continuity`.
-  Duration delay{};          // See InputTransport.
+  bool is_numbered = false;      // The transport puts messages in order, and marks every loss in `continuity`.
+  Duration delay{};              // See InputTransport.
+  std::string_view destination;  // Equal for all receivers of a UDP datagram. Empty if the sender can buffer media.
 };
 
 // One stream that reaches a network input: the datagrams of one sender, or the copies of one RTP stream. Turns them
@@ -50,7 +52,7 @@ class Feed {
   std::size_t take_discarded_size() { return std::exchange(discarded_size_, 0); }
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
-  [[nodiscard]] InputTransport get_transport() const { return transport_; }
+  [[nodiscard]] const InputTransport& get_transport() const { return transport_; }
   // The arrival time of the oldest message that is not yet in the queue, or kNever.
   [[nodiscard]] TimePoint get_horizon() const { return rtp_ ? rtp_->get_next_arrival_time() : kNever; }
   // See SourceData::held_media_time.

@@ -76,7 +76,9 @@ void RtpReceiver::receive_packet(TimePoint now, const RtpPacket& packet) {
   if (auto stray = std::exchange(stray_payload_, {}); stray && stray.key() + 1 == number) {
     payloads_.insert(std::move(stray));
   }
-  payloads_.emplace(number, PacketRun{now, {packet.payload.begin(), packet.payload.end()}});
+  payloads_.emplace(number, PacketRun{.ingest_time = now,
+                                      .packets = {packet.payload.begin(), packet.payload.end()},
+                                      .rtp_digest = packet.digest});
   digests_[packet.sequence_number] = packet.digest;
   digest_expiry_times_.emplace_back(now + kDigestLifetime, packet.sequence_number);
 }

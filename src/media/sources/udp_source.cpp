@@ -1,6 +1,10 @@
 #include "media/sources/udp_source.h"
 
+#include <fmt/core.h>
+#include <sys/stat.h>
+
 #include <cstring>
+#include <fstream>
 
 #include "common/error.h"
 #include "media/descriptor_wait.h"
@@ -42,12 +46,24 @@ FileDescriptor open_socket(const InputUrl& url, const ResolvedAddress& address) 
   return descriptor;
 }
 
+// A unicast address such as 0.0.0.0:5000 names a socket only within one network namespace of one running kernel.
+std::string identify_destination(const ResolvedAddress& address) {
+  if (is_multicast_address(address)) return address.format_address();
+  std::string boot_id;
+  struct stat network_namespace {};
+  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id) ||
+      stat("/proc/self/ns/net", &network_namespace) != 0)
+    return {};
+  return fmt::format("{} in {}/{}", address.format_address(), boot_id, network_namespace.st_ino);
+}
+
 }  // namespace
 
 UdpSource::UdpSource(const InputUrl& url, SourceContext context)
     : NetworkSource(std::move(context)),
       url_(url),
       address_(url.resolve_address()),
+      destination_(identify_destination(address_)),
       socket_(open_socket(url_, address_)),
       activity_time_(get_context().read_clock()) {}
 
@@ -90,6 +106,7 @@ std::optional<SenderMessage> UdpSource::receive_message(Duration timeout) {
   }
 
   SenderMessage message{last_sender_name_, {buffer_.begin(), buffer_.begin() + size}, get_context().read_clock()};
+  message.destination = destination_;
   activity_time_ = message.arrival_time;
   for (cmsghdr* entry = CMSG_FIRSTHDR(&header); entry != nullptr; entry = CMSG_NXTHDR(&header, entry)) {
     if (entry->cmsg_type == SCM_TIMESTAMP) {

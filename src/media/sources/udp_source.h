@@ -17,6 +17,7 @@ class UdpSource : public NetworkSource {
 
   InputUrl url_;
   ResolvedAddress address_;
+  std::string destination_;  // See SenderMessage.
   FileDescriptor socket_;
   TimePoint activity_time_;  // Of the latest datagram or renewal.
   Bytes buffer_ = Bytes(UINT16_MAX);

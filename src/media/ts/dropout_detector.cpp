@@ -79,4 +79,8 @@ Duration AudioDropoutDetector::read_packet(TsPacket packet, std::optional<std::u
   return duration;
 }
 
+std::optional<Duration> AudioDropoutDetector::compute_pes_duration() const {
+  return timestamp_ ? detector_.compute_duration(count_audio_units(pes_packet_)) : std::nullopt;
+}
+
 }  // namespace braidcast

@@ -16,6 +16,10 @@ class DropoutDetector {
   Duration add_interval(Duration interval, std::int64_t unit_count = 1);
   // Records that the rate is known to vary.
   void record_irregularity();
+  // Returns std::nullopt unless the rate has been constant.
+  [[nodiscard]] std::optional<Duration> compute_duration(std::int64_t unit_count) const {
+    return steady_duration_ > 0s ? std::optional(interval_ * unit_count / unit_count_) : std::nullopt;
+  }
 
  private:
   Duration interval_{};  // The last one without a dropout.
@@ -31,6 +35,8 @@ class AudioDropoutDetector {
  public:
   // `timestamp` is that of the PES packet that `packet` starts. Returns the same as DropoutDetector::add_interval.
   Duration read_packet(TsPacket packet, std::optional<std::uint64_t> timestamp);
+  // Of the latest PES packet so far, at the rate of the earlier ones. An encoder's last one is usually shorter.
+  [[nodiscard]] std::optional<Duration> compute_pes_duration() const;
 
  private:
   DropoutDetector detector_;

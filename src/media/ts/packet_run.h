@@ -32,6 +32,7 @@ struct PacketRun {
   bool is_repeated = false;           // Its datagram equals a recent one, as a duplicate or filler data does.
   std::optional<SenderChange> sender_change;
   std::optional<InputTransport> transport;  // Set where it changes.
+  std::size_t rtp_digest = 0;               // See RtpPacket. 0 for other transports.
 };
 
 }  // namespace braidcast

@@ -92,6 +92,7 @@ void Segmenter::append_packet(TimePoint now, TsPacket packet) {
   }
   if (last_frame_) last_frame_->record_progress(now, analysis.progress);
   if (analysis.frame) assign_frame(now, *analysis.frame);
+  if (last_frame_ && analysis.audio_duration) last_frame_->duration = *analysis.audio_duration;
   if (candidate_ && (analysis.frame || held_packets_.size() - candidate_->offset >= kMaxCandidateSize)) {
     candidate_.reset();
   }

@@ -69,6 +69,9 @@ PacketAnalysis StreamParser::read_packet(TsPacket packet) {
   if (const std::optional<bool> is_keyframe = analysis.has_boundary_payload ? extend_frame(packet) : std::nullopt)
     analysis.frame = finish_frame(*is_keyframe, packet.is_scrambled());
   analysis.ends_frame = analysis.has_boundary_payload && !partial_frame_ && packet.has_stuffing();
+  if (const auto entry = audio_dropout_detectors_.find(pid);
+      analysis.ends_frame && entry != audio_dropout_detectors_.end())
+    analysis.audio_duration = entry->second.compute_pes_duration();
   analysis.clock = timeline_.take_sample();
   analysis.progress = timeline_.get_progress();
   return analysis;

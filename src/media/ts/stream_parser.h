@@ -25,10 +25,11 @@ struct Frame : FrameTime {
 
 struct PacketAnalysis {
   bool changes_program = false;
-  bool has_boundary_payload = false;  // It carries new data of the boundary stream.
-  bool follows_packet_loss = false;   // By the continuity counter of one of the program's streams.
-  bool ends_frame = false;            // It visibly ends a frame. One frame end in 184 is not visible.
-  std::optional<Frame> frame;         // Set on the packet that settles whether a frame is a keyframe.
+  bool has_boundary_payload = false;       // It carries new data of the boundary stream.
+  bool follows_packet_loss = false;        // By the continuity counter of one of the program's streams.
+  bool ends_frame = false;                 // It visibly ends a frame. One frame end in 184 is not visible.
+  std::optional<Frame> frame;              // Set on the packet that settles whether a frame is a keyframe.
+  std::optional<Duration> audio_duration;  // Of the frame that it ends, if the boundary stream is audio.
   std::optional<ClockSample> clock;
   StreamProgress progress;            // See Timeline::get_progress.
   Duration audio_dropout_duration{};  // Set a few PES packets after the dropout.

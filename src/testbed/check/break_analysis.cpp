@@ -65,17 +65,36 @@ BreakAnalysis::BreakAnalysis(const RunTimeline& timeline)
           std::ranges::none_of(timeline.get_records().seeders, [&](const SeederRecord& seeder) {
             return seeder.start_time <= epoch.predecessor->publish_time && seeder.end_time >= first->number_time;
           });
+      epoch.knows_lag = can_know_lag(epoch);
       epoch.is_provable = can_prove_continuity(epoch);
     }
   }
+}
+
+bool BreakAnalysis::can_know_lag(const Epoch& epoch) const {
+  if (epoch.predecessor == nullptr ||
+      source_.get_encoder(epoch.process->index) != static_cast<int>(epoch.predecessor->media.encoder))
+    return false;
+  if (timeline_.get_config().declares_feed_delays) return true;
+  if (source_.get_transport() == FeedTransport::kSrt) return false;
+  return epoch.process->index == epoch.predecessor->publisher_index ||
+         (source_.get_transport() == FeedTransport::kRtp && !epoch.follows_pool_restart &&
+          has_input_before(epoch, kLockDuration));
 }
 
 bool BreakAnalysis::can_prove_continuity(const Epoch& epoch) const {
   if (source_.is_file()) return epoch.predecessor != nullptr && !epoch.follows_pool_restart;
   if (epoch.predecessor == nullptr || undeclared_lag_ > kPromisedCopyLag) return false;
   if (epoch.follows_pool_restart && !timeline_.get_config().keeps_publisher_state) return false;
-  const Duration duration = undeclared_lag_ < kPromisedDatingError ? kLockDuration : kLateCopyLockDuration;
+  const Duration duration =
+      undeclared_lag_ < kPromisedDatingError || epoch.knows_lag ? kLockDuration : kLateCopyLockDuration;
   const MediaTime end_time = epoch.predecessor->media.end_time;
+  // With a known lag, only a loop that repeats within the dating error hides the iteration.
+  const auto is_short_loop = [](const EncoderPeriod& period) {
+    return period.loop_duration > 0s && period.loop_duration <= 2 * kPromisedDatingError + kGapTolerance;
+  };
+  if (epoch.knows_lag && !epoch.follows_pool_restart && std::ranges::none_of(source_.get_periods(), is_short_loop))
+    return has_input_before(epoch, duration);
   return !source_.overlaps_loop(
              {end_time - duration - kPromisedCopyLag, end_time + kPromisedCopyLag, epoch.predecessor->media.encoder}) &&
          source_.get_encoder(epoch.process->index) == static_cast<int>(epoch.predecessor->media.encoder) &&
@@ -123,12 +142,14 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
   int hole_count = 0;
   bool has_short_input = false;  // So an earlier copy may have had the predecessor before it.
   bool has_pool_restarted = false;
+  bool are_lags_known = !is_other_branch;
   for (const Epoch& epoch : epochs_) {
     if (!is_between(epoch) && epoch.first->epoch != previous.epoch) continue;
     hole_count += count_input_holes(*epoch.process, range);
     unproven_count += !epoch.is_provable &&
                       (is_between(epoch) || is_other_branch || epoch.first->media.start_time > range.start_time);
     has_pool_restarted |= is_between(epoch) && epoch.follows_pool_restart;
+    are_lags_known &= epoch.knows_lag || (!is_between(epoch) && epoch.first->media.start_time <= range.start_time);
     has_short_input |= epoch.predecessor != nullptr && !has_input_before(epoch, kPromisedCopyLag + kLockDuration);
   }
 
@@ -151,7 +172,7 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
       source_.is_file() && has_pool_restarted && !timeline_.get_config().keeps_publisher_state;
   // Only regular timestamps that agree with the clocks rule out a copy with any permitted lag, in either direction.
   const bool has_other_encoder = source_.get_encoder(1) != 0;
-  const bool is_lag_unknown = (!timeline_.get_config().declares_feed_delays || has_other_encoder) &&
+  const bool is_lag_unknown = !are_lags_known && (!timeline_.get_config().declares_feed_delays || has_other_encoder) &&
                               (has_irregular_timestamps || allowance.stall_duration > 0s ||
                                undeclared_lag_ > kPromisedDatingError || (has_other_encoder && has_short_input));
   // With declared delays, a match beyond the dating error may still be a copy or a loop that has yet to repeat.

@@ -32,9 +32,11 @@ class BreakAnalysis {
     const StreamSegment* first = nullptr;        // Its first published segment with media.
     const StreamSegment* predecessor = nullptr;  // The latest media that was published when `first` got its number.
     bool follows_pool_restart = false;           // No seeder process has seen `predecessor`.
-    bool is_provable = false;                    // That `process` has the bytes which follow `predecessor`.
+    bool knows_lag = false;    // Its transport or a declaration relates its delay to that of `predecessor`.
+    bool is_provable = false;  // That `process` has the bytes which follow `predecessor`.
   };
 
+  [[nodiscard]] bool can_know_lag(const Epoch& epoch) const;
   [[nodiscard]] bool can_prove_continuity(const Epoch& epoch) const;
   [[nodiscard]] std::string find_ambiguity(const MediaRange& previous, const MediaRange& next) const;
   // Whether its publisher has had that much media up to the end of its predecessor, without a hole.

@@ -175,6 +175,8 @@ std::optional<RecoveryExemption> RecoveryChecker::find_exemption(const ViewerPro
   }
   const SegmentConditions& conditions = conditions_[segment.source_index];
   if (conditions.utilization > kMaxUtilization) return RecoveryExemption::kUtilization;
+  if (is_withheld_from_publishers(timeline_, segment) && segment.segment == 0)
+    return RecoveryExemption::kPublicationOutage;
   if (conditions.outage_end_time &&
       prover_.compute_arrival_time(profile, segment.source_index, *conditions.outage_end_time) > segment.deadline) {
     return RecoveryExemption::kPublicationOutage;

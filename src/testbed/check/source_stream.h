@@ -37,6 +37,9 @@ struct EncoderPeriod {
   }
 };
 
+// What a live feed's transport tells a publisher about its delay.
+enum class FeedTransport : std::uint8_t { kSrt, kUdp, kRtp };
+
 struct SourcePosition {
   int encoder = 0;
   std::int64_t offset = 0;
@@ -56,6 +59,7 @@ class SourceStream {
     Duration queue_duration{};           // The segments that start this long into a pause of a publisher wait for it.
     std::vector<EncoderPeriod> periods;  // Of every encoder, by start time.
     bool is_file = false;                // It waits for its publisher, so its bytes have no arrival time.
+    FeedTransport transport = FeedTransport::kSrt;
   };
 
   SourceStream() = default;
@@ -74,6 +78,7 @@ class SourceStream {
   [[nodiscard]] int get_encoder(int publisher) const { return settings_.has_independent_encoders ? publisher : 0; }
   [[nodiscard]] Duration get_feed_delay(int publisher) const { return settings_.feed_delays.at(publisher); }
   [[nodiscard]] bool is_file() const { return settings_.is_file; }
+  [[nodiscard]] FeedTransport get_transport() const { return settings_.transport; }
   [[nodiscard]] Duration get_queue_duration() const { return settings_.queue_duration; }
   // Of the encoder that ends last.
   [[nodiscard]] MediaTime get_end_time() const;

@@ -66,7 +66,8 @@ SourceStream make_source_stream(const World& world, int stream_index) {
            .feed_delays = {start_time + std::max(-offset, 0us), start_time + std::max(offset, 0us)},
            .queue_duration = from_seconds(plan.publisher.input_queue_s),
            .periods = stream.encoder_periods,
-           .is_file = stream.is_file}};
+           .is_file = stream.is_file,
+           .transport = plan.publisher.transport}};
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "testbed/scenario/publisher_feed.h"
 
+#include <string>
 #include <utility>
 
 #include "publisher/publisher.h"
@@ -116,7 +117,14 @@ FeedInput PublisherFeed::read_input(Duration now, bool is_lost) {
 
 void PublisherFeed::deliver_input(Duration now, bool is_lost, TimePoint node_time, Publisher& publisher) {
   while (get_next_time().value_or(Duration::max()) <= now) {
-    pass_input(read_input(now, is_lost), now, node_time, publisher);
+    const FeedInput input = read_input(now, is_lost);
+    if (source_.get_transport() != FeedTransport::kSrt && !input.media.empty()) {
+      publisher.set_input_transport(true, 0s, std::to_string(settings_.publisher_index));
+      if (source_.get_transport() == FeedTransport::kRtp)
+        publisher.record_datagram(node_time - (now - input.arrival_time),
+                                  input.position.offset * 2 + input.position.encoder);
+    }
+    pass_input(input, now, node_time, publisher);
   }
 }
 

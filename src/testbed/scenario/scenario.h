@@ -31,6 +31,7 @@ struct PublisherSettings {
   std::array<std::string, 2> sites;  // Of the publisher and of the standby. An empty name is no site.
   bool has_independent_encoders = false;
   ValueRange standby_offset_ms;
+  FeedTransport transport = FeedTransport::kSrt;
   bool declares_feed_delay = false;
   bool keeps_state = false;
   double input_queue_s = 0;

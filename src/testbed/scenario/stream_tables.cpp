@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::array kInputNames{"live", "file"};
 constexpr std::array kFeedNames{"same", "independent"};
+constexpr std::array kTransportNames{"srt", "udp", "rtp"};
 constexpr ValueLimits kTimeLimits{0, kMaxScenarioDurationSeconds};
 constexpr double kMaxPeakBitrateKbps = 40'000;
 
@@ -33,7 +34,7 @@ void read_publisher_keys(TableReader& reader, TargetRoles& targets, StreamSource
       reader.reject_value(key, "standby = true beside it");
     }
   }
-  for (const char* key : {"standby_feed", "standby_offset_ms"}) {
+  for (const char* key : {"standby_feed", "standby_offset_ms", "feed_transport"}) {
     if (reader.find_value(key) != nullptr && source.stream.is_file) reader.reject_value(key, "live input");
   }
   if (source.has_standby_publisher) targets.emplace(kStandbyTarget, NodeRole::kPublisher);
@@ -42,6 +43,8 @@ void read_publisher_keys(TableReader& reader, TargetRoles& targets, StreamSource
   if (reader.find_value("standby_feed") != nullptr)
     publisher.has_independent_encoders = reader.read_choice("standby_feed", kFeedNames) == 1;
   reader.read_value("standby_offset_ms", {-30'000, 30'000}, publisher.standby_offset_ms);
+  if (reader.find_value("feed_transport") != nullptr)
+    publisher.transport = static_cast<FeedTransport>(reader.read_choice("feed_transport", kTransportNames));
   reader.read_value("declares_feed_delay", publisher.declares_feed_delay);
   reader.read_value("keeps_state", publisher.keeps_state);
   reader.read_value("input_queue_s", kTimeLimits, publisher.input_queue_s);

@@ -37,7 +37,7 @@ TEST(SuccessorReportTest, OmissionOnFillerIsReportedByItsDeadline) {
     seed = 30009
     duration_s = 24
     stream = {bitrate_kbps = 300}
-    publisher = {site = "east", keeps_state = true, declares_feed_delay = true}
+    publisher = {site = "east", keeps_state = true, feed_transport = "udp"}
     encoder = [{action = "filler", at_s = 2, duration_s = 17}]
     seeders = [
       {name = "east_edge", site = "east", count = 3, upload_cap_mbps = 50},

@@ -786,23 +786,58 @@ TEST(SuccessionTest, CopyThatLagsByTheWholeStreamAndRestartedEncoderGiveTheSameO
   expect_same_observations({.kill_time = 2500ms}, {.start_time = 8s, .lag = 5s, .encoder = 1}, 2);
 }
 
+// The publishers of `plan` receive one UDP flow, as with a restart at the same port or a multicast group.
+SuccessionResult simulate_common_flow(SuccessionPlan plan) {
+  for (PublisherPlan& publisher : plan.publishers) publisher.flow = "192.0.2.1:40000 to 239.1.1.1:5000";
+  return simulate_succession(plan);
+}
+
+// Without a common flow, the successor of `plan` has the same input if its copy is `lead` early on a loop of
+// `loop_duration`. The bounds must then cover `missing_duration` too.
+void expect_loop_gives_same_commits(SuccessionPlan plan, Duration lead, Duration loop_duration,
+                                    Duration missing_duration, Duration max_width) {
+  const SuccessionResult result = simulate_succession(plan);
+  expect_bounded_gap(result, missing_duration, max_width);
+  const Duration predecessor_lag = plan.publishers[0].lag;
+  plan.publishers[1].lag = predecessor_lag - lead;
+  plan.publishers[1].input_duration = 60s;
+  for (PublisherPlan& publisher : plan.publishers) publisher.loop_duration = loop_duration;
+  const std::vector<Commit> commits = simulate_succession(plan).commits;
+  const auto is_successor = [&](const Commit& each) { return each.descriptor.epoch != commits[0].descriptor.epoch; };
+  const auto end = std::ranges::find_if(commits, is_successor);
+  ASSERT_NE(end, commits.end());
+  EXPECT_TRUE(std::equal(commits.begin(), end + 1, result.commits.begin()));
+}
+
 TEST(SuccessionTest, BoundsCoverAnEarlierCopyAndAnEncoderWithCloseTimestamps) {
-  const SuccessionResult result =
-      simulate_succession({{{.lag = 3s, .kill_time = 6400ms}, {.start_time = 7s, .encoder = 1}}, 23s});
-  for (const Duration missing_duration : {1s, 4s}) expect_bounded_gap(result, missing_duration, 13'800ms);
+  const SuccessionPlan plan{{{.lag = 3s, .kill_time = 6400ms}, {.start_time = 7s, .encoder = 1}}, 23s};
+  for (const Duration missing_duration : {1s, 4s}) {
+    expect_bounded_gap(simulate_common_flow(plan), missing_duration, 3800ms);
+    expect_bounded_gap(simulate_succession(plan), missing_duration, 13'800ms);
+  }
+  expect_loop_gives_same_commits(plan, 12s, 9s, 13s, 13'800ms);
 }
 
 TEST(SuccessionTest, BoundsCoverACopyThatLagsByTheWholeStreamAndARestartedEncoder) {
-  const SuccessionResult result = simulate_succession({{{.kill_time = 2500ms}, {.start_time = 8s, .lag = 5s}}, 16s});
-  for (const Duration missing_duration : {1s, 6s}) expect_bounded_gap(result, missing_duration, 18'800ms);
+  const SuccessionPlan plan{{{.kill_time = 2500ms}, {.start_time = 8s, .lag = 5s}}, 16s};
+  for (const Duration missing_duration : {1s, 6s}) {
+    expect_bounded_gap(simulate_common_flow(plan), missing_duration, 5800ms);
+    expect_bounded_gap(simulate_succession(plan), missing_duration, 18'800ms);
+  }
+  expect_loop_gives_same_commits(plan, 12s, 17s, 18s, 18'800ms);
 }
 
 // The second publisher gets the bytes and times of a copy that lags by 11 s, and omits the 8 s that match.
 TEST(SuccessionTest, OmissionOfAClipThatIsSentAgainWithinTheLagOfACopyIsReported) {
-  const SuccessionResult result =
-      simulate_succession({{{.shutdown_time = 9s, .input_duration = 8s}, {.start_time = 10s, .lag = 11s}}, 30s});
-  expect_all_frames(result);
-  for (const Duration missing_duration : {0s, 11s}) expect_bounded_gap(result, missing_duration, 23'800ms);
+  const SuccessionPlan plan{{{.shutdown_time = 9s, .input_duration = 8s}, {.start_time = 10s, .lag = 11s}}, 30s};
+  for (const auto& [result, max_width] :
+       {std::pair(simulate_common_flow(plan), 11'800ms), {simulate_succession(plan), 23'800ms}}) {
+    expect_all_frames(result);
+    for (const Duration missing_duration : {0s, 11s}) expect_bounded_gap(result, missing_duration, max_width);
+  }
+  SuccessionPlan prompt_plan = plan;
+  prompt_plan.publishers[1].start_time = 11s;
+  expect_loop_gives_same_commits(prompt_plan, 12s, 23s, 23s, 23'800ms);
 }
 
 TEST(SuccessionTest, WarmStandbyProvesItsContinuationAtAnyLagAndWallClock) {
@@ -843,8 +878,7 @@ TEST(SuccessionTest, LoopedInputContinuesInTheSameIteration) {
                                .start_time = kind == kFile ? 7s : 0s,
                                .lag = 300ms,
                                .loop_duration = 2s,
-                               .is_standby = true,
-                               .feed_delay = 0s}}});
+                               .is_standby = true}}});
     EXPECT_EQ(sum_played_duration(result, 0), 12s) << result.log;
     EXPECT_EQ(result.skipped_duration, 0s);
   }
@@ -853,15 +887,17 @@ TEST(SuccessionTest, LoopedInputContinuesInTheSameIteration) {
 TEST(SuccessionTest, EndOfALoopThatIsOmittedAsAPossibleRepeatIsReported) {
   const SuccessionResult result =
       simulate_succession({{{.kind = kPipe, .start_time = -500ms, .kill_time = 9500ms, .loop_duration = 2s},
-                            {.kind = kPipe, .lag = 300ms, .loop_duration = 2s, .is_standby = true}}});
+                            {.kind = kPipe, .start_time = 1s, .lag = 300ms, .loop_duration = 2s, .is_standby = true}}});
   EXPECT_LT(abs(sum_played_duration(result, 0) + result.skipped_duration - 12s), 100ms) << result.log;
 }
 
 // A standby joins a looped pipe of 45 s at `start_time`, and takes over at 27.6 s.
 SuccessionResult simulate_late_standby_on_loop(Duration loop_duration, Duration start_time, Duration lag,
-                                               std::optional<Duration> feed_delay = {}) {
-  const PublisherPlan pipe{.kind = kPipe, .input_duration = 45s, .loop_duration = loop_duration};
-  SuccessionPlan plan{{pipe, pipe}, 62s};
+                                               std::optional<Duration> feed_delay = {},
+                                               PublisherPlan feed = {.kind = kPipe}) {
+  feed.input_duration = 45s;
+  feed.loop_duration = loop_duration;
+  SuccessionPlan plan{{feed, feed}, 62s};
   plan.publishers[0].kill_time = 27'600ms;
   plan.publishers[1].start_time = start_time;
   plan.publishers[1].lag = lag;
@@ -946,10 +982,63 @@ TEST(SuccessionTest, ShortLastSegmentAndAWholeOneHaveTheSameDescriptor) {
 
 TEST(SuccessionTest, StandbyThatJoinsALoopAtAnyPointLosesNothing) {
   for (Duration start_time = 17s; start_time < 19s; start_time += 160ms) {
-    const SuccessionResult result = simulate_late_standby_on_loop(6s, start_time, 0s, 0s);
-    EXPECT_EQ(sum_played_duration(result, 0), 45s) << result.log;
-    EXPECT_THAT(result.gaps, testing::IsEmpty()) << result.log;
+    for (const SuccessionResult& result : {simulate_late_standby_on_loop(6s, start_time, 0s, {}, {.flow = "multicast"}),
+                                           simulate_late_standby_on_loop(6s, start_time, 0s, {}, {.is_rtp = true}),
+                                           simulate_late_standby_on_loop(6s, start_time, 0s, 0s)}) {
+      EXPECT_EQ(sum_played_duration(result, 0), 45s) << result.log;
+      EXPECT_THAT(result.gaps, testing::IsEmpty()) << result.log;
+    }
   }
+}
+
+TEST(SuccessionTest, RtpNumbersMeasureAnyLagOnALoop) {
+  for (const Duration loop_duration : {2s, 6s, 10s}) {
+    for (const Duration lag : {-6000ms, -2000ms, 2000ms, 2500ms, 10'000ms, 12'000ms}) {
+      const SuccessionResult result = simulate_late_standby_on_loop(loop_duration, 13'800ms, lag, {}, {.is_rtp = true});
+      SCOPED_TRACE(fmt::format("loop_duration={} lag={}\n{}", loop_duration / 1ms, lag / 1ms, result.log));
+      EXPECT_EQ(sum_played_duration(result, 0), 45s);
+      EXPECT_THAT(result.gaps, testing::IsEmpty());
+    }
+  }
+}
+
+// The standby has seen the feed begin. The primary then learns its own lag from the run that the standby continues.
+TEST(SuccessionTest, LagOnALoopOutlastsATakeoverAndALossOfTheFeed) {
+  const PublisherPlan feed{.input_duration = 45s, .loop_duration = 5s};
+  SuccessionPlan plan{{feed, feed}, 50s};
+  plan.publishers[0].feed_loss_time = 13s;
+  plan.publishers[0].feed_return_time = 22s;
+  plan.publishers[1].lag = 200ms;
+  plan.publishers[1].kill_time = 29'500ms;
+  plan.publishers[1].is_standby = true;
+  const SuccessionResult result = simulate_succession(plan);
+  EXPECT_EQ(sum_played_duration(result, 0), 45s) << result.log;
+  EXPECT_THAT(result.gaps, testing::IsEmpty()) << result.log;
+}
+
+// Both publishers join a running feed at the same byte of different iterations.
+TEST(SuccessionTest, SimultaneousJoinOfARunningLoopIsNoCommonStart) {
+  const PublisherPlan feed{.start_time = 4s, .input_duration = 45s, .loop_duration = 2s};
+  SuccessionPlan plan{{feed, feed}, 52s};
+  plan.publishers[0].kill_time = 20'500ms;
+  plan.publishers[1].lag = 2s;
+  plan.publishers[1].is_standby = true;
+  const SuccessionResult result = simulate_succession(plan);
+  expect_bounded_gap(result, 41s - sum_played_duration(result, 0), 2 * kUnknownLag.max);
+}
+
+TEST(SuccessionTest, RestartOnALoopAtTheSamePortOmitsOnlyItsDowntime) {
+  const auto simulate_restart = [](Duration kill_time, Duration start_time) {
+    return simulate_common_flow({{{.kill_time = kill_time, .input_duration = 45s, .loop_duration = 7s},
+                                  {.start_time = start_time, .input_duration = 45s, .loop_duration = 7s}},
+                                 62s});
+  };
+  const SuccessionResult result = simulate_restart(19'500ms, 22'300ms);
+  expect_bounded_gap(result, 4s, 2 * kDatingTolerance);
+  EXPECT_EQ(sum_played_duration(result, 0), 41s);
+  EXPECT_LT(abs(result.skipped_duration - 4s), 100ms);
+  const SuccessionResult early = simulate_restart(5500ms, 8300ms);
+  expect_bounded_gap(early, 45s - sum_played_duration(early, 0), 7800ms);
 }
 
 TEST(SuccessionTest, RestartOnALoopedFeedReportsWhatItOmits) {

@@ -70,7 +70,10 @@ void NodeNetwork::ingest_chunk(Host& host) {
   const bool is_boundary = now_.time_since_epoch() % 1s == 0s;
   if (host.chunk_count == 0 && !is_boundary) return;
   if (host.chunk_count++ > 0 && is_boundary) {
-    publisher.finish_segment(now_, {.starts_with_keyframe = true, .is_end_of_stream = host.is_input_ending}, 1s);
+    // Each label has its own encoder clock. A feed without timestamps would be an endless still picture.
+    const auto timestamp = static_cast<MediaTimestamp>((now_.time_since_epoch() + host.label * 1min) * 90 / 1ms);
+    publisher.finish_segment(now_, {.starts_with_keyframe = true, .is_end_of_stream = host.is_input_ending}, 1s,
+                             timestamp);
     if (host.is_input_ending) host.label = 0;
   }
   if (host.label == 0) return;

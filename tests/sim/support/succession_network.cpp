@@ -70,6 +70,12 @@ class ScriptedInput {
   }
 
   void deliver_frame(TimePoint now, TimePoint arrival_time, Publisher& publisher) {
+    if (position_ >= plan_.feed_loss_time && position_ < plan_.feed_return_time) {
+      position_ += kFrameDuration;
+      if (position_ < plan_.feed_return_time) return;
+      const Duration duration = plan_.feed_return_time - plan_.feed_loss_time;
+      return publisher.add_input_gap(now, {duration, duration, duration});
+    }
     // Like the segmenter, it shares no cut with other inputs before its first keyframe.
     if (segment_position_ && (position_ % keyframe_interval_ == 0s || position_ - *segment_position_ == 1s))
       finish_segment(now, publisher);
@@ -77,6 +83,8 @@ class ScriptedInput {
     const SourceFrame frame{plan_.encoder, static_cast<std::int32_t>(position_ % plan_.loop_duration / kFrameDuration)};
     ByteArray<kFrameSize> packet{0x47, 0x40};
     std::memcpy(&packet[kHeaderSize], &frame, sizeof(frame));
+    if (!plan_.flow.empty()) publisher.set_input_transport(true, 0s, plan_.flow);
+    if (plan_.is_rtp) publisher.record_datagram(arrival_time, position_.count());
     publisher.append_media(now, arrival_time, packet);
     position_ += kFrameDuration;
     if (has_ended()) finish_segment(now, publisher);
@@ -84,7 +92,8 @@ class ScriptedInput {
 
   void finish_segment(TimePoint now, Publisher& publisher) {
     const Duration position = std::exchange(segment_position_, std::nullopt).value();
-    const Duration duration = position_ - position;
+    const Duration duration =
+        (position < plan_.feed_loss_time ? std::min(position_, plan_.feed_loss_time) : position_) - position;
     const Duration clock_origin = position < plan_.timestamp_reset_position ? 0s : plan_.timestamp_reset_position;
     const Duration timestamp =
         kFirstTimestamp + plan_.timestamp_offset + (position - clock_origin) % plan_.loop_duration + duration;

@@ -35,6 +35,10 @@ struct PublisherPlan {
   std::optional<Duration> feed_delay;
   BroadcastId broadcast_id = 0;
   Duration wall_clock_lead{};
+  std::string flow;                   // See InputTransport.
+  bool is_rtp = false;                // Each frame is a numbered packet.
+  Duration feed_loss_time = kNoTime;  // The frames are lost until the next time, which must be that of a cut.
+  Duration feed_return_time = kNoTime;
 };
 
 struct SuccessionPlan {

@@ -328,6 +328,21 @@ TEST(VideoPauseTest, EncoderRestartDuringAPauseIsReported) {
   EXPECT_THAT(collect_gaps(4s), testing::ElementsAre(7s));
 }
 
+// Like ffmpeg, the encoder puts 320 ms of audio in each PES packet, and only the remaining 80 ms in the last.
+TEST(VideoPauseTest, EncoderRestartAfterAShortAudioPesPacketIsReportedExactly) {
+  std::vector<PacketRun> runs;
+  StreamBuilder builder;
+  for (Duration time{}; time < 9040ms; time += kFrameInterval) {
+    Bytes packets = builder.build_tables();
+    if (time < 4s) append_bytes(packets, builder.build_frame(100s + time, time % 1s == 0s));
+    if (time % 320ms == 0s)
+      append_bytes(packets, builder.build_pes(builder.audio_pid, 100s + time, Bytes(time == 8960ms ? 800 : 3200)));
+    if (time <= 8960ms) runs.push_back({TimePoint{time}, packets});
+  }
+  Clip{.start_time = 16'040ms}.append_runs(runs);
+  EXPECT_THAT(cut_runs(runs).gaps, testing::ElementsAre(7s));
+}
+
 TEST(VideoPauseTest, EncoderRestartThatBeginsWithAudioIsReported) {
   std::vector<PacketRun> runs;
   Clip{.duration = 9s}.append_runs(runs);

@@ -11,6 +11,7 @@ namespace braidcast {
 namespace {
 
 constexpr std::uint32_t kSegmentSize = 1880;
+constexpr std::uint32_t kFlow = 7;  // Of every commit.
 
 // `content` is the seed of a segment's bytes. Commits are dated by their positions.
 class StreamTrackerTest : public testing::Test {
@@ -38,7 +39,8 @@ class StreamTrackerTest : public testing::Test {
             .run = 1,
             .offset = previous.get_end_offset(),
             .head_digest = compute_head_digest(MacKey{}, media),
-            .file_fingerprint = previous.file_fingerprint};
+            .file_fingerprint = previous.file_fingerprint,
+            .feed = {kFlow}};
   }
 
   Commit add_commit(const Commit& previous, int content, Duration duration = 1s) {
@@ -56,7 +58,7 @@ class StreamTrackerTest : public testing::Test {
 
   // The input joins a loop of 4 s at 9 s. Returns the commit that ends at 16 s, as the input does.
   Commit join_looped_feed() {
-    config_.declared_feed_delay = 0s;
+    tracker_.set_transport(0s, kFlow);
     Commit commit;
     now_ += 9s;
     for (int index = 0; index < 16; ++index) {
@@ -126,7 +128,7 @@ TEST_F(StreamTrackerTest, DamagedSegmentOfALoopedFeedKeepsItsIteration) {
 }
 
 TEST_F(StreamTrackerTest, InputOutageOfOverOneIterationKeepsTheLiveIteration) {
-  config_.declared_feed_delay = 0s;
+  tracker_.set_transport(0s, kFlow);
   Commit commit;
   for (int index = 0; index < 20; ++index) {
     if (index == 14) {
@@ -140,7 +142,7 @@ TEST_F(StreamTrackerTest, InputOutageOfOverOneIterationKeepsTheLiveIteration) {
 }
 
 TEST_F(StreamTrackerTest, InputStallOfOverOneIterationMakesALaterCopy) {
-  config_.declared_feed_delay = 0s;
+  tracker_.set_transport(0s, kFlow);
   Commit commit;
   for (int index = 0; index < 20; ++index) {
     if (index == 14) now_ += 5s;
@@ -153,7 +155,7 @@ TEST_F(StreamTrackerTest, InputStallOfOverOneIterationMakesALaterCopy) {
 
 // A takeover has cut the segment at 12 s in two, and the input joins the loop of 5 s two iterations later.
 TEST_F(StreamTrackerTest, ShortSegmentOfAnOldIterationDoesNotFixTheLock) {
-  config_.declared_feed_delay = 0s;
+  tracker_.set_transport(0s, kFlow);
   Commit commit;
   now_ += 22s;
   for (int index = 0; index < 29; ++index) {

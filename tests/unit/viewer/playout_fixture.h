@@ -48,7 +48,8 @@ class PlayoutTest : public ViewerFixture {
   void announce_segment(int source_index, SegmentNumber segment, SegmentNumber predecessor = 0) {
     announce_commit(seal_segment(describe_segment(source_index, segment, predecessor)).commit);
   }
-  void deliver_segment(const Segment& segment) {
+  void deliver_segment(Segment segment) {
+    segment.commit.feed.flow = flow;
     announce_commit(segment.commit);
     for (const PartPointer& part : segment.parts) playout.add_part(now, part);
   }
@@ -78,6 +79,7 @@ class PlayoutTest : public ViewerFixture {
   }
 
   TimePoint now = kStartTime;
+  std::uint32_t flow = 0;  // If not 0, all publishers receive this UDP flow.
   Playout playout;
 };
 

@@ -112,6 +112,26 @@ TEST_P(SplitLoopTest, RepeatsNothingAndBoundsWhatItOmits) {
   for (const Duration duration : {missing_duration, reported_duration}) expect_one_gap(duration, 2 * kUnknownLag.max);
 }
 
+TEST_P(SplitLoopTest, CommonFlowOmitsAtMostOneSegment) {
+  constexpr int kCount = 30;
+  flow = 1;
+  const auto [loop_length, played_count, first_index, first_delivered_index] = GetParam();
+  const auto deliver_copy = [&](int index, const Side& side) {
+    Segment segment = seal_copy(index, side, GetParam().loop_length);
+    segment.commit.end_timestamp = 0;  // A publisher signs none on a loop.
+    segment.commit.flags.has_irregular_timestamps = true;
+    deliver_segment(segment);
+  };
+  for (int index = 0; index < played_count; ++index) deliver_copy(index, {});
+  for (int index = first_delivered_index; index < kCount; ++index)
+    deliver_copy(index, {.epoch = kNewEpoch, .first_index = first_index});
+  const Duration reported_duration = sum_reports_until(50s);
+  const Duration missing_duration = 1s * (kCount - static_cast<int>(playout.get_played_count()));
+  EXPECT_LE(missing_duration, 1s * (first_delivered_index - played_count + 1));
+  EXPECT_NEAR(reported_duration / 1.0s, missing_duration / 1.0s, 0.1);
+  expect_one_gap(missing_duration, 2 * kDatingTolerance);
+}
+
 INSTANTIATE_TEST_SUITE_P(Loops, SplitLoopTest,
                          testing::Values(LoopCase{3, 6, 2, 6}, LoopCase{8, 8, 0, 8}, LoopCase{5, 3, 0, 6},
                                          LoopCase{3, 3, 1, 3}, LoopCase{3, 6, 0, 6}));

@@ -94,6 +94,16 @@ TEST_F(TwoStreamTest, IdleTimeAfterAnUnknownEndIsNotCertainlyMissing) {
   expect_one_gap(2s, 30s + kMaxCopyLag);
 }
 
+TEST_F(TwoStreamTest, IdleTimeAfterAnUnknownEndLimitsTheGapOnACommonFlow) {
+  flow = 1;
+  deliver_segment(seal_first_stream(0));
+  Segment next = seal_second_stream(0, 30);
+  next.commit.history = {};
+  deliver_segment(next);
+  advance_time(40s);
+  expect_one_gap(2s, 30s);
+}
+
 TEST_F(TwoStreamTest, ReportsTheRestOfItsStreamAndTheStreamsThatItMissed) {
   deliver_segment(seal_first_stream(0));
   deliver_segment(follow_missed_streams(seal_second_stream(0, 30)));
@@ -159,8 +169,11 @@ TEST_F(LaggingTimelineTest, LaggingTimelineWithOtherPositionsRepeatsNothing) {
   expect_one_gap(0s, 4s + kMaxCopyLag);
 }
 
-// It equals a copy that is 9 s late.
-TEST_F(LaggingTimelineTest, OmitsAndReportsAClipThatIsSentAgain) {
+class ResentClipTest : public LaggingTimelineTest {};
+
+// It equals a copy that is 9 s late. The parameter is the flow of both publishers.
+TEST_P(ResentClipTest, OmitsAndReportsAClipThatIsSentAgain) {
+  flow = GetParam();
   for (int index = 0; index < 5; ++index) deliver_segment(seal_feed(index, kOldEpoch, 0));
   const auto timeline =
       static_cast<SegmentNumber>((kStartTime + 8s).time_since_epoch() / kOldEpoch / 1us + 1) * kOldEpoch;
@@ -168,8 +181,10 @@ TEST_F(LaggingTimelineTest, OmitsAndReportsAClipThatIsSentAgain) {
   for (int index = 0; index < 7; ++index) deliver_segment(seal_feed(index, timeline, 9));
   advance_time(40s);
   EXPECT_EQ(playout.get_played_count(), 7);
-  for (const Duration duration : {0s, 5s}) expect_one_gap(duration, 10s + kMaxCopyLag);
+  for (const Duration duration : {0s, 5s}) expect_one_gap(duration, flow != 0 ? 10s : 10s + kMaxCopyLag);
 }
+
+INSTANTIATE_TEST_SUITE_P(Flows, ResentClipTest, testing::Values(0, 1));
 
 INSTANTIATE_TEST_SUITE_P(Lags, LaggingTimelineTest, testing::Values(2, 5, 11));
 
