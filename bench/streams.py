@@ -5,7 +5,8 @@ import argparse
 import time
 
 from fanout.braidcast import CLEAN_ARGUMENTS, UNLIMITED_CAP_MBPS
-from fanout.testbed import SERVER_HOST, Deployment, Testbed, add_testbed_arguments, create_deployment, start_profilers
+from fanout.testbed import (SERVER_HOST, Deployment, Testbed, add_testbed_arguments, create_deployment, split_viewers,
+                            start_profilers)
 from harness.environment import Row, create_parser, get_braidcast_path, print_progress, run_benchmark, write_results
 from harness.pool import FIRST_SEEDER_PORT, PUBLISHER_PORT, STARTUP_TIME_S
 from harness.sandbox import Process, format_options, run_command, sleep_for, sleep_until
@@ -32,7 +33,7 @@ def start_pool(testbed: Testbed, stream_count: int) -> list[Process]:
     for index in range(stream_count):
         key_path = keys / f"{index}.key"
         run_command(executable, "stream-key",
-                    *format_options(key=keys / "publisher.key", stream=f"match{index}", output=key_path))
+                    *format_options(key=keys / "publisher.key", stream=f"match/{index}", output=key_path))
         # Real encoders are not in phase.
         source = start_source(testbed, testbed.server, start_s + index / stream_count, cores=testbed.client_cores)
         options = format_options(key=key_path, seeders=endpoints[0], listen=f"{SERVER_HOST}:{PUBLISHER_PORT - index}",
@@ -43,22 +44,19 @@ def start_pool(testbed: Testbed, stream_count: int) -> list[Process]:
     return seeders
 
 
-def start_viewers(testbed: Testbed, stream_count: int) -> Deployment:
-    """Starts groups whose sizes follow Zipf's law. They are the same for any `stream_count`."""
+def start_viewers(testbed: Testbed) -> Deployment:
+    """Starts one process on each client core. The audiences follow Zipf's law."""
     arguments = testbed.arguments
     deployment = create_deployment(arguments.join_s + arguments.settling_s)
-    weights = [1 / rank for rank in range(1, arguments.streams + 1)]
-    bounds = [round(arguments.viewers * sum(weights[:end]) / sum(weights)) for end in range(len(weights) + 1)]
-    for index, count in enumerate(end - first for first, end in zip(bounds, bounds[1:]) if end > first):
-        deployment.report_paths.append(testbed.directory / f"report-{index}.json")
+    for core, indexes in split_viewers(arguments.viewers, testbed.client_cores):
+        deployment.report_paths.append(testbed.directory / f"report-{core}.json")
         options = format_options(
             token_file=testbed.directory / "keys/viewer.token", seeders=",".join(list_seeders(testbed)),
-            stream=f"match{index % stream_count}", viewers=count, threads=1, join_rate=count / arguments.join_s,
+            streams="match", viewers=len(indexes), threads=1, join_rate=len(indexes) / arguments.join_s,
             duration_s=arguments.join_s + arguments.settling_s + arguments.duration_s + 2,
             report=deployment.report_paths[-1])
         deployment.clients.append(testbed.start_process(
-            testbed.client, [get_braidcast_path(arguments), "load", *options, *CLEAN_ARGUMENTS],
-            cores=testbed.client_cores))
+            testbed.client, [get_braidcast_path(arguments), "load", *options, *CLEAN_ARGUMENTS], cores=[core]))
         deployment.clients[-1].max_exit_status = 1  # A violated promise, which the report counts.
     return deployment
 
@@ -74,17 +72,20 @@ def measure_costs(arguments: argparse.Namespace, stream_count: int) -> Row:
     with Testbed(arguments, arguments.threads) as testbed:
         testbed.create_network()
         seeders = start_pool(testbed, stream_count)
-        idle_load = measure_load(seeders, arguments.duration_s)
-        deployment = start_viewers(testbed, stream_count)
+        idle_loads = [measure_load(seeders, arguments.duration_s)]
+        deployment = start_viewers(testbed)
         sleep_until(deployment.window_start_s)
         profilers = start_profilers(testbed)
         load = measure_load(seeders, arguments.duration_s)
         segment_count, skipped_count, violation_count = deployment.sum_reports()
         for profiler in profilers:
             profiler.wait_for_exit()
+        idle_loads.append(measure_load(seeders, arguments.duration_s))
         testbed.check_processes()
+    idle_load = sum(idle_loads) / 2
     row: Row = {"streams": stream_count,
                 "% of a core per idle stream": round(100 * idle_load / len(seeders) / stream_count, 3),
+                "idle cores before, after": ", ".join(f"{each:.3f}" for each in idle_loads),
                 "us per viewer-second": round(1e6 * (load - idle_load) / arguments.viewers),
                 "skipped": f"{skipped_count} of {segment_count}", "violations": violation_count}
     print_progress(str(row))

@@ -138,6 +138,7 @@ void WatchSession::handle_event(const Event& event) {
 void WatchSession::switch_stream(const std::string& name) {
   if (name == get_stream_name()) return;
   viewer_->call_node([&](TimePoint now) { viewer_->get_node().switch_stream(now, name); });
+  if (name != get_stream_name()) throw UserError("the viewer has finished, and can no longer switch");
   log_info("switching to {}", name.empty() ? "the default stream" : name);
   reporter_.switch_stream(name);
   if (http_output_) http_output_->switch_stream();

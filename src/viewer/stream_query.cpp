@@ -1,6 +1,7 @@
 #include "viewer/stream_query.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace braidcast {
 namespace {
@@ -20,9 +21,7 @@ void StreamQuery::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (!list || list->cursor != cursor_ || !handshaker_.is_authentic(datagram.payload) ||
       !handshaker_.find_hello_time(now, datagram.source, list->nonce))
     return;
-  // A seeder must not be able to keep the query running. Streams may be replaced between pages, hence the factor.
-  if (list->has_more && (list->streams.size() < 2 || std::ssize(result_.streams) > 2 * std::ptrdiff_t{kMaxStreamCount}))
-    return;
+  if (!is_valid_page(*list)) return;
   result_.streams.insert(result_.streams.end(), list->streams.begin(), list->streams.end());
   is_finished_ = !list->has_more;
   if (is_finished_) {
@@ -32,6 +31,18 @@ void StreamQuery::receive_datagram(TimePoint now, const Datagram& datagram) {
   cursor_ = result_.streams.back().name;
   result_.streams.pop_back();
   send_query(now, datagram.source);
+}
+
+bool StreamQuery::is_valid_page(const StreamList& list) const {
+  const std::vector<StreamListEntry>& streams = list.streams;
+  const auto is_expected = [&](const StreamListEntry& stream) {
+    return stream.name >= cursor_ && claims_.covers_stream(stream.name);
+  };
+  if (!std::ranges::all_of(streams, is_expected) ||
+      std::ranges::adjacent_find(streams, std::greater_equal{}, &StreamListEntry::name) != streams.end())
+    return false;
+  // A seeder must not be able to keep the query running. Streams may be replaced between pages, hence the factor.
+  return !list.has_more || (streams.size() >= 2 && std::ssize(result_.streams) <= 2 * std::ptrdiff_t{kMaxStreamCount});
 }
 
 void StreamQuery::process_timeouts(TimePoint now, std::span<const Endpoint> seeders) {

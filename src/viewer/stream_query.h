@@ -10,7 +10,9 @@ class StreamQuery {
  public:
   // `entropy` must be fresh, so that no other Handshaker accepts the replies.
   StreamQuery(const Credential& credential, const Secret& entropy, std::size_t bootstrap_count, NodeOutput& output)
-      : handshaker_(credential, entropy, output), refusals_(credential.claims, bootstrap_count) {}
+      : claims_(credential.claims),
+        handshaker_(credential, entropy, output),
+        refusals_(credential.claims, bootstrap_count) {}
 
   // Handles StreamList and Refusal.
   void receive_datagram(TimePoint now, const Datagram& datagram);
@@ -25,6 +27,9 @@ class StreamQuery {
   [[nodiscard]] const StreamListEvent& get_result() const { return result_; }
 
  private:
+  [[nodiscard]] bool is_valid_page(const StreamList& list) const;
+
+  Claims claims_;
   Handshaker handshaker_;
   RefusalMonitor refusals_;
   std::string cursor_;

@@ -21,6 +21,7 @@ endfunction()
 
 add_fuzzer(key braidcast_protocol ${PROJECT_SOURCE_DIR}/tests/fixtures/keys_v1)
 add_fuzzer(message braidcast_testbed -max_len=1232)
+add_fuzzer(stream_list braidcast_viewer -max_len=512)
 add_fuzzer(part braidcast_protocol)
 add_fuzzer(link "braidcast_media;braidcast_runtime" ${PROJECT_SOURCE_DIR}/tests/fixtures/keys_v1 -dict=${CMAKE_CURRENT_SOURCE_DIR}/url.dict)
 add_fuzzer(link_trace braidcast_testbed -max_len=256)

@@ -42,6 +42,20 @@ TEST(KnownIssueSeedTest, LargeSegmentsFromSmallSeeders) {
       downlink_mbps = [15, 100])");
 }
 
+// The seeders' own copies and the viewers take 75% of the remaining caps.
+TEST(KnownIssueSeedTest, TakeoverOfManyStreamsOnSmallSeeders) {
+  skip_at_first_recovery_violation(R"(duration_s = 22
+      sites = {rtt_ms = [10, 120]}
+      publisher = {standby = true, site = "site0", standby_site = "site1"}
+      streams = [{name = "league/match", count = 8}, {name = "cup/final", start_s = 8, duration_s = 12}]
+      seeders = [{name = "edge0", site = "site0", count = 6, upload_cap_mbps = 45.56},
+                 {name = "edge1", site = "site1", count = 6, upload_cap_mbps = 45.56},
+                 {name = "edge2", site = "site2", count = 6, upload_cap_mbps = 45.56}]
+      viewers = [{name = "home", count = 41, join_s = [0, 5], loss_percent = [3.4, 8.68], rtt_ms = [227.03, 243.57]}]
+      faults = [{action = "pause", duration_s = 4.49, target = "site0", at_s = 14.86}])",
+                                   7079, 7079);
+}
+
 TEST(KnownIssueSeedTest, BacklogOverflowsANarrowLink) {
   skip_at_first_recovery_violation(kNarrowLinkScenario, 7036, 7040);
 }
