@@ -36,6 +36,10 @@ def check_seed(arguments: argparse.Namespace, seed: int) -> SimulationResult:
     scenario = GENERATORS[arguments.ranges](seed).generate_scenario()
     if arguments.vary_feeds:
         scenario = add_feed_draws(scenario)
+    if arguments.segment_duration_ms:
+        scenario["stream"] = scenario.get("stream", {}) | {"segment_duration_ms": arguments.segment_duration_ms}
+    if arguments.automatic_delay:
+        scenario["stream"] = scenario.get("stream", {}) | {"live_delay_ms": "auto"}
     if arguments.policy:
         scenario["viewers"] = [group | {"policy": arguments.policy} for group in scenario["viewers"]]
     result = simulate_scenario(arguments.braidcast, scenario)
@@ -72,6 +76,8 @@ def main() -> int:
                         "or failures of publishers on looping feeds, with some or only late copies")
     parser.add_argument("--vary-feeds", action="store_true",
                         help="also draw loops, still pictures, stalls, encoder restarts and late copies")
+    parser.add_argument("--segment-duration-ms", type=int, help="of every stream")
+    parser.add_argument("--automatic-delay", action="store_true", help="replace each scenario's live delay with auto")
     parser.add_argument("--policy", help="fetch policy of every viewer")
     parser.add_argument("--first-seed", type=int, default=1, help="seed of the first scenario")
     parser.add_argument("--count", type=int, default=100, help="number of scenarios")

@@ -33,9 +33,10 @@ std::vector<WebSocketUrl> parse_websocket_urls(const Json& config) {
 ViewerConfig make_viewer_config(const Json& options) {
   ViewerConfig config{.token = parse_viewer_token(options.at("token").get<std::string>()),
                       .entropy = generate_secret(),
-                      .live_delay = from_milliseconds(options.at("live_delay_ms")),
                       .has_sessions = true,
                       .outlives_stream = true};
+  const auto& live_delay = options.at("live_delay_ms");
+  set_live_delay(config, live_delay == "auto" ? kAutomaticLiveDelayMs : live_delay.get<int>());
   if (options.contains("stream")) config.token = select_stream(config.token, options.at("stream").get<std::string>());
   config.bootstrap_seeders = parse_seeders(options);
   config.websocket_urls = parse_websocket_urls(options);

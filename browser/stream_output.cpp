@@ -30,6 +30,8 @@ void StreamOutput::handle_event(const Event& event) {
     post_skip(*skipped);
   } else if (const auto* gap = std::get_if<GapEvent>(&event)) {
     post_gap(*gap);
+  } else if (const auto* change = std::get_if<LiveDelayEvent>(&event)) {
+    post_json({{"type", "live_delay"}, {"live_delay_ms", change->live_delay / 1ms}});
   } else if (std::holds_alternative<StreamEndedEvent>(event)) {
     status_tracker_.record_end();
     post_json({{"type", "ended"}, {"message", ""}});

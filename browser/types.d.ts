@@ -5,7 +5,7 @@ interface PageConfig {
   version: number;
   seeders: string[];
   websocket_urls?: string[];
-  live_delay_ms: number;
+  live_delay_ms: number | "auto";
   hls_url?: string;
   certificates: { first_period_index: number; period_s: number; sha256: string[] };
 }

@@ -31,8 +31,11 @@ int call_without_exception(const auto& call) {
 // The seeders' names are not yet resolved.
 ViewerConfig make_viewer_config(std::string_view link_text, const std::optional<std::string>& stream_name,
                                 int live_delay_ms) {
-  if (live_delay_ms != 0 && (live_delay_ms < kMinLiveDelayMs || live_delay_ms > kMaxLiveDelayMs)) {
-    throw UserError("live_delay_ms is {}; expected 0 or {} to {}", live_delay_ms, kMinLiveDelayMs, kMaxLiveDelayMs);
+  static_assert(BRAIDCAST_LIVE_DELAY_AUTO == kAutomaticLiveDelayMs);
+  if (live_delay_ms != 0 && live_delay_ms != kAutomaticLiveDelayMs &&
+      (live_delay_ms < kMinLiveDelayMs || live_delay_ms > kMaxLiveDelayMs)) {
+    throw UserError("live_delay_ms is {}; expected 0, BRAIDCAST_LIVE_DELAY_AUTO or {} to {}", live_delay_ms,
+                    kMinLiveDelayMs, kMaxLiveDelayMs);
   }
   const StreamLink link = parse_stream_link(link_text);
   if (link.seeders.empty()) throw UserError("link is a token without seeders; expected a braidcast:// link");
@@ -40,7 +43,7 @@ ViewerConfig make_viewer_config(std::string_view link_text, const std::optional<
   if (stream_name && !stream_name->empty()) validate_stream_name("stream_name", *stream_name);
   if (stream_name) config.token = select_stream(link.token, *stream_name);
   config.starts_idle = !stream_name;
-  if (live_delay_ms != 0) config.live_delay = live_delay_ms * 1ms;
+  if (live_delay_ms != 0) set_live_delay(config, live_delay_ms);
   return config;
 }
 

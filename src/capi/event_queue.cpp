@@ -21,6 +21,8 @@ void EventQueue::push_event(const Event& event) {
     gaps_.add_gap(*gap);
   } else if (const auto* log = std::get_if<LogEvent>(&event)) {
     events_.emplace_back(*log);
+  } else if (const auto* change = std::get_if<LiveDelayEvent>(&event)) {
+    events_.emplace_back(*change);
   } else if (const auto* renewal = std::get_if<TokenRenewalEvent>(&event)) {
     events_.emplace_back(*renewal);
   } else if (const auto* list = std::get_if<StreamListEvent>(&event)) {

@@ -31,7 +31,7 @@ struct SwitchResult {
 };
 
 using ApplicationEvent = std::variant<QueuedSegment, SkippedRange, LogEvent, FinishedEvent, SwitchResult,
-                                      TokenRenewalEvent, StreamListEvent>;
+                                      TokenRenewalEvent, StreamListEvent, LiveDelayEvent>;
 
 // Passes a viewer's events to the application's thread. An application that stops reading neither blocks the viewer
 // nor grows the queue: its unread segments become skips, and playback resumes at a keyframe.

@@ -25,6 +25,9 @@ BraidcastEvent EventTranslator::translate_event(const ApplicationEvent& event, c
   if (const auto* log = std::get_if<LogEvent>(&event))
     return attach_message({.type = BRAIDCAST_EVENT_LOG}, log->message);
   if (const auto* list = std::get_if<StreamListEvent>(&event)) return translate_list(*list);
+  if (const auto* change = std::get_if<LiveDelayEvent>(&event))
+    return attach_message(
+        {.type = BRAIDCAST_EVENT_LIVE_DELAY, .duration_ms = round_to_milliseconds(change->live_delay)}, "");
   if (const auto* renewal = std::get_if<TokenRenewalEvent>(&event)) {
     return attach_message(
         {.type = renewal->error.empty() ? BRAIDCAST_EVENT_TOKEN_RENEWED : BRAIDCAST_EVENT_RENEWAL_FAILED},

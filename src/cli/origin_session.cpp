@@ -87,8 +87,7 @@ void OriginSession::handle_stream_event(const std::string& name, Stream& stream,
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
     PlayerSegment segment;
     try {
-      segment =
-          make_player_segment(*played, stream.viewer->get_node().get_token().content_secret, config_.viewer.live_delay);
+      segment = make_player_segment(*played, stream.viewer->get_node().get_token().content_secret);
     } catch (const UserError& error) {
       // One stream's publisher must not end the others.
       if (stream.skipped_count++ == 0) log_warning("{}: {}", format_stream_name(name), error.what());

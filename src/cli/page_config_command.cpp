@@ -8,7 +8,6 @@
 #include "common/error.h"
 #include "runtime/address/socket_address.h"
 #include "runtime/logging/log.h"
-#include "runtime/viewer/live_delay.h"
 #include "webtransport/blocked_ports.h"
 #include "webtransport/certificate.h"
 
@@ -56,6 +55,7 @@ std::string format_page_config(const PageConfig& config, const SeederKey& key) {
     hashes.push_back(format_hex(compute_sha256(derive_certificate(key.pool_secret, index).certificate)));
   }
   nlohmann::ordered_json root{{"version", 1}, {"live_delay_ms", config.live_delay_ms}, {"hls_url", config.hls_url}};
+  if (config.live_delay_ms == kAutomaticLiveDelayMs) root["live_delay_ms"] = "auto";
   for (const Endpoint& seeder : config.seeders) root["seeders"].push_back(format_endpoint(seeder));
   for (const WebSocketUrl& url : config.websocket_urls) root["websocket_urls"].push_back(format_websocket_url(url));
   root["certificates"] = {
@@ -73,8 +73,7 @@ CommandRunner configure_page_config_command(CLI::App& parser) {
       ->type_name("wss://NAME:PORT,...");
   parser.add_option("--hls-url", options->config.hls_url, "Playlist for fans who can use neither transport")
       ->type_name("URL");
-  add_number_option(parser, "--live-delay-ms", options->config.live_delay_ms, kMinLiveDelayMs, kMaxLiveDelayMs,
-                    "Delay behind the live edge");
+  add_live_delay_option(parser, options->config.live_delay_ms);
   parser.footer(
       "Example:\n  braidcast page-config --key keys/seeder.key --seeders seeder1:7100,seeder2:7100 > braidcast.json");
   return [options] {

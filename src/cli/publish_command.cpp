@@ -22,6 +22,7 @@ struct PublishOptions {
   std::string advertised_address;
   bool is_standby = false;
   int live_delay_ms = ViewerOptions{}.live_delay_ms;
+  int segment_duration_ms = kDefaultSegmentDuration / 1ms;
   int feed_delay_ms = 0;
   const CLI::Option* feed_delay_option = nullptr;
   std::string broadcast_name;
@@ -72,6 +73,7 @@ int run_publish_command(const PublishOptions& options) {
                          .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps),
                          .is_standby = options.is_standby,
                          .live_delay = options.live_delay_ms * 1ms,
+                         .segment_duration = options.segment_duration_ms * 1ms,
                          .broadcast_id = derive_broadcast_id(options.broadcast_name)};
   if (options.feed_delay_option->count() > 0) config.feed_delay = options.feed_delay_ms * 1ms;
   const std::filesystem::path state_directory =
@@ -118,6 +120,9 @@ CommandRunner configure_publish_command(CLI::App& parser) {
                   "Let the other publisher start first; any publisher stands by while another is active");
   add_number_option(parser, "--live-delay-ms", options->live_delay_ms, kMinLiveDelayMs, kMaxLiveDelayMs,
                     "The viewers' longest live delay; during an outage, segments wait while they could be played");
+  add_number_option(parser, "--segment-duration-ms", options->segment_duration_ms, int{kMinTargetDuration / 1ms},
+                    int{kDefaultSegmentDuration / 1ms},
+                    "Shorter segments allow a shorter live delay, and cost the seeders more");
   options->feed_delay_option =
       add_number_option(parser, "--feed-delay-ms", options->feed_delay_ms, 0, kMaxFeedDelayMs,
                         "Delay of a live feed from its encoder; by default the SRT latency, or 0")

@@ -55,7 +55,7 @@ void add_srt_metrics(const SrtStatistics& statistics, MonitorSnapshot& snapshot)
 PublishSession::PublishSession(const RoleConfig& role, const PublisherConfig& config, const std::string& input_location,
                                const std::vector<std::string>& seeder_addresses)
     : process_(role, kBusyPollInterval),
-      input_(std::make_unique<Input>(input_location, read_clock, make_input_handler())),
+      input_(std::make_unique<Input>(input_location, read_clock, make_input_handler(), config.segment_duration)),
       publisher_(process_.get_loop(), enable_timestamps(process_.make_host_config()),
                  complete_config(config, *input_, role.host.socket.local_endpoint)),
       readiness_timer_(process_.get_loop(), [this] { update_reading(); }),

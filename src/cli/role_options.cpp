@@ -1,6 +1,8 @@
 #include "cli/role_options.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 
 #include <CLI/CLI.hpp>
 
@@ -40,6 +42,22 @@ CLI::Option* add_number_option(CLI::App& parser, const std::string& name, Number
 }
 template CLI::Option* add_number_option(CLI::App&, const std::string&, int&, int, int, const std::string&);
 template CLI::Option* add_number_option(CLI::App&, const std::string&, double&, double, double, const std::string&);
+
+void add_live_delay_option(CLI::App& parser, int& live_delay_ms) {
+  const auto parse_delay = [](const std::string& text) {
+    if (absl::EqualsIgnoreCase(text, "auto")) return std::to_string(kAutomaticLiveDelayMs);
+    if (int number = 0; absl::SimpleAtoi(text, &number) && number >= kMinLiveDelayMs && number <= kMaxLiveDelayMs)
+      return std::to_string(number);
+    throw CLI::ValidationError(fmt::format("the value is \"{}\"; expected an integer from {} to {}, or auto", text,
+                                           kMinLiveDelayMs, kMaxLiveDelayMs));
+  };
+  parser
+      .add_option("--live-delay-ms", live_delay_ms,
+                  "Play deadline, from the ingest of a segment's first byte; auto follows the link, up to 4000")
+      ->transform(parse_delay)
+      ->capture_default_str()
+      ->type_name("N|auto");
+}
 
 CLI::Option* add_address_list_option(CLI::App& parser, const std::string& name, std::vector<std::string>& addresses,
                                      const std::string& description) {
@@ -165,8 +183,7 @@ void add_viewer_options(CLI::App& parser, ViewerOptions& options) {
   add_address_list_option(parser, "--websocket-urls", options.access.websocket_urls,
                           "Use WebSocket instead of UDP, with these bootstrap seeders")
       ->type_name("wss://NAME:PORT,");
-  add_number_option(parser, "--live-delay-ms", options.live_delay_ms, kMinLiveDelayMs, kMaxLiveDelayMs,
-                    "Play deadline, from the ingest of a segment's first byte");
+  add_live_delay_option(parser, options.live_delay_ms);
   parser.add_option("--policy", options.policy, "Fetch policy; \"tfrc\" is the literal RFC 5348 baseline")
       ->capture_default_str()
       ->type_name("NAME");
@@ -174,7 +191,7 @@ void add_viewer_options(CLI::App& parser, ViewerOptions& options) {
 
 ViewerConfig make_viewer_config(const ViewerOptions& options) {
   ViewerConfig config = read_access(options.access);
-  config.live_delay = std::chrono::milliseconds{options.live_delay_ms};
+  set_live_delay(config, options.live_delay_ms);
   config.policy = parse_fetch_policy(options.policy);
   return config;
 }

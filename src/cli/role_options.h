@@ -17,6 +17,8 @@ namespace braidcast {
 template <typename Number>
 CLI::Option* add_number_option(CLI::App& parser, const std::string& name, Number& value, Number minimum, Number maximum,
                                const std::string& description);
+// Adds --live-delay-ms, which takes a number, or "auto" for kAutomaticLiveDelayMs.
+void add_live_delay_option(CLI::App& parser, int& live_delay_ms);
 // Adds an option that accepts comma-separated addresses.
 CLI::Option* add_address_list_option(CLI::App& parser, const std::string& name, std::vector<std::string>& addresses,
                                      const std::string& description);

@@ -184,8 +184,7 @@ void WatchSession::finish_output(const std::string& error) {
 }
 
 void WatchSession::play_segment(const PlayedEvent& event) {
-  PlayerSegment segment =
-      make_player_segment(event, viewer_->get_node().get_token().content_secret, viewer_config_.live_delay);
+  PlayerSegment segment = make_player_segment(event, viewer_->get_node().get_token().content_secret);
   const std::optional<SkipReason> skip_reason = release_gate_.check_segment(read_clock(), event);
   segment.follows_gap |= release_gate_.follows_skip() || follows_switch_;
   if (skip_reason) {

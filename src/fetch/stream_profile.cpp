@@ -3,22 +3,17 @@
 #include <algorithm>
 
 namespace braidcast {
-namespace {
-
-// A segment that was ingested in one piece says nothing about the stream's rate.
-constexpr Duration kMinSegmentDuration = 500ms;
-constexpr Duration kMaxSegmentDuration = 2s;
-
-}  // namespace
 
 void StreamProfile::add_commit(const Commit& commit) {
   if (commit.history.ended_timeline > ended_timeline_) {
     ended_timeline_ = commit.history.ended_timeline;
     sample_count_ = 0;
   }
+  // A segment that was ingested in one piece says nothing about the stream's rate.
+  const Duration target_duration = commit.descriptor.target_duration;
   samples_[sample_count_++ % kSampleCount] = {
       compute_packet_count(commit.media_size),
-      std::clamp(commit.ingest_duration, kMinSegmentDuration, kMaxSegmentDuration)};
+      std::clamp(commit.ingest_duration, target_duration / 2, target_duration * 2)};
   const auto samples = std::span(samples_).first(std::min<std::int64_t>(sample_count_, kSampleCount));
   Sample total;
   for (const Sample& sample : samples) {

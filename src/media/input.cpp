@@ -34,12 +34,15 @@ std::unique_ptr<Source> open_network_source(const InputUrl& url, const SourceCon
 class Input::Reader {
  public:
   // The first `preroll_size` bytes of media only prepare the segmenter.
-  Reader(std::unique_ptr<Source> source, SourceContext context, std::uint64_t preroll_size = 0)
+  Reader(std::unique_ptr<Source> source, SourceContext context, Duration segment_duration,
+         std::uint64_t preroll_size = 0)
       : context_(std::move(context)),
         source_(std::move(source)),
         kind_(source_->get_kind()),
+        loss_detector_(segment_duration),
         gate_(kind_ == InputKind::kPipe),
-        segmenter_(kind_, [this](InputEvent event) { forward_event(std::move(event)); }),
+        segmenter_(
+            kind_, [this](InputEvent event) { forward_event(std::move(event)); }, segment_duration),
         preroll_size_(preroll_size),
         is_reading_(kind_ == InputKind::kNetwork),
         thread_([this](const std::stop_token& stop) { run_thread(stop); }) {}
@@ -240,21 +243,25 @@ class Input::Reader {
   std::jthread thread_;
 };
 
-Input::Input(const std::string& location, std::function<TimePoint()> read_clock, InputEventHandler handle_event) {
+Input::Input(const std::string& location, std::function<TimePoint()> read_clock, InputEventHandler handle_event,
+             Duration segment_duration)
+    : segment_duration_(segment_duration) {
   const SourceContext context{std::move(read_clock), std::move(handle_event)};
   const std::optional<InputUrl> url = parse_input_url(location);
   if (!url) file_ = std::make_shared<FileSource>(location);
   reader_ = std::make_unique<Reader>(
-      url ? open_network_source(*url, context) : std::make_unique<PacedSource>(*file_, context), context);
+      url ? open_network_source(*url, context) : std::make_unique<PacedSource>(*file_, context), context,
+      segment_duration_);
 }
 
 Input::Input(const Input& original, std::uint64_t start_offset, std::function<TimePoint()> read_clock,
              InputEventHandler handle_event)
-    : file_(original.file_) {
+    : segment_duration_(original.segment_duration_), file_(original.file_) {
   const SourceContext context{std::move(read_clock), std::move(handle_event)};
   FileSource file = *file_;
   const std::uint64_t preroll_size = start_offset - file.seek_before(start_offset);
-  reader_ = std::make_unique<Reader>(std::make_unique<PacedSource>(std::move(file), context), context, preroll_size);
+  reader_ = std::make_unique<Reader>(std::make_unique<PacedSource>(std::move(file), context), context,
+                                     segment_duration_, preroll_size);
 }
 
 Input::~Input() = default;

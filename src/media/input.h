@@ -15,7 +15,8 @@ class Input {
   // `location` is a path, "-" for standard input, or a udp://, rtp://, srt:// or rtmp:// URL. Throws UserError if it
   // cannot be opened, or is a regular file in another format. Both functions are called on the input's thread;
   // `handle_event` should only queue the event for the publisher's thread.
-  Input(const std::string& location, std::function<TimePoint()> read_clock, InputEventHandler handle_event);
+  Input(const std::string& location, std::function<TimePoint()> read_clock, InputEventHandler handle_event,
+        Duration segment_duration = kDefaultSegmentDuration);
   // Reads the regular file of `original` again, even if its path has been deleted or replaced. The first MediaChunk
   // begins at `start_offset`, which counts the bytes of all MediaChunks. The cuts are those of a read from the start.
   Input(const Input& original, std::uint64_t start_offset, std::function<TimePoint()> read_clock,
@@ -44,6 +45,7 @@ class Input {
 
  private:
   class Reader;
+  Duration segment_duration_;
   std::shared_ptr<const FileSource> file_;  // At its start. Null for a network input.
   std::unique_ptr<Reader> reader_;
 };

@@ -2,7 +2,7 @@
 
 namespace braidcast {
 
-PlayerSegment make_player_segment(const PlayedEvent& event, const Secret& content_secret, Duration live_delay) {
+PlayerSegment make_player_segment(const PlayedEvent& event, const Secret& content_secret) {
   const auto media = std::make_shared<Bytes>();
   decrypt_segment(event.segment, content_secret, *media);
   const Commit& commit = event.segment.commit;
@@ -15,7 +15,7 @@ PlayerSegment make_player_segment(const PlayedEvent& event, const Secret& conten
           .group = commit.group,
           .ingest_time = commit.descriptor.ingest_time,
           .commit = commit,
-          .local_ingest_time = event.deadline - live_delay};
+          .local_ingest_time = event.ingest_time};
 }
 
 }  // namespace braidcast

@@ -21,12 +21,15 @@ struct PlayerSegment {
   std::optional<Commit> commit;
   TimePoint local_ingest_time{};  // By the viewer's clock.
 
+  [[nodiscard]] SegmentLength get_length() const {
+    return {duration, commit ? commit->descriptor.target_duration : kDefaultSegmentDuration};
+  }
   // Whether timestamps jump at its start, because of a skip or an encoder restart.
   [[nodiscard]] bool follows_break() const { return follows_gap || flags.is_discontinuity; }
 };
 
 // Decrypts the segment of `event`. Throws UserError for a wrong `content_secret`.
-PlayerSegment make_player_segment(const PlayedEvent& event, const Secret& content_secret, Duration live_delay);
+PlayerSegment make_player_segment(const PlayedEvent& event, const Secret& content_secret);
 
 // The last `size` bytes of a segment, which a player has not received.
 struct UndeliveredMedia {

@@ -40,6 +40,7 @@ struct PlayedEvent {
   bool follows_gap = false;     // Its bytes do not continue those of the previous played segment.
   TimePoint deadline = kNever;  // On the node's clock, erring early.
   bool is_preroll = false;      // See ViewerConfig::releases_early.
+  TimePoint ingest_time{};      // Like `deadline`.
 };
 
 enum class SkipReason : std::uint8_t { kIncomplete, kUnpublished, kLate, kCongestion, kNoKeyframe, kPossibleRepeat };
@@ -64,6 +65,11 @@ struct GapEvent {
   SegmentNumber segment = 0;  // The next played.
   Duration min_duration{};
   std::optional<Duration> max_duration;  // Absent if unknown.
+};
+
+// A viewer has chosen another live delay. No segment whose ingest begins after this has a later deadline than it gives.
+struct LiveDelayEvent {
+  Duration live_delay{};
 };
 
 // A viewer that outlives its stream has played or reported all of it, and waits for the next.
@@ -105,7 +111,7 @@ struct FinishedEvent {
 };
 
 using Event = std::variant<PublishedEvent, IngestStartedEvent, StoredEvent, EvictedEvent, PlayedEvent, SkippedEvent,
-                           GapEvent, StreamEndedEvent, StreamListEvent, TokenRenewalEvent, SenderEvent, ReassignedEvent,
-                           LogEvent, FinishedEvent>;
+                           GapEvent, LiveDelayEvent, StreamEndedEvent, StreamListEvent, TokenRenewalEvent, SenderEvent,
+                           ReassignedEvent, LogEvent, FinishedEvent>;
 
 }  // namespace braidcast

@@ -56,6 +56,7 @@ struct PacketHeader {
 std::optional<PacketHeader> parse_packet_header(ByteView payload);
 
 inline constexpr Duration kDefaultSegmentDuration = 1s;
+inline constexpr Duration kMinTargetDuration = 100ms;  // That a publisher offers. The default is the longest.
 
 // What the publisher knows of a segment when its first byte arrives. Each of its manifests repeats this.
 struct SegmentDescriptor {

@@ -26,7 +26,8 @@ Duration get_stream_offset(const Commit& commit) {
 GroupPosition compute_group_position(const std::optional<Commit>& previous, const Commit& commit,
                                      std::uint32_t min_discontinuity_count) {
   const SegmentDescriptor& descriptor = commit.descriptor;
-  GroupPosition first_group = make_first_group(descriptor.segment, descriptor.ingest_time);
+  const SegmentLength length{commit.duration, descriptor.target_duration};
+  GroupPosition first_group = make_first_group(descriptor.segment, descriptor.ingest_time, length);
   first_group.discontinuity_count = std::max(first_group.discontinuity_count, min_discontinuity_count);
   if (!previous) return first_group;
   if (descriptor.timeline != previous->descriptor.timeline) {
@@ -40,7 +41,7 @@ GroupPosition compute_group_position(const std::optional<Commit>& previous, cons
   const bool follows_gap = !commit.continues_segment(*previous) || previous->group.is_in_break();
   if (follows_gap && !commit.flags.starts_with_keyframe) return make_break_position(previous->group);
   const bool is_break = follows_gap || commit.flags.is_discontinuity || previous->flags.is_end_of_stream;
-  return advance_group(previous->group, commit.flags.starts_with_keyframe, is_break);
+  return advance_group(previous->group, commit.flags.starts_with_keyframe, is_break, length);
 }
 
 StreamHistory compute_stream_history(const std::optional<Commit>& previous, const Commit& commit) {

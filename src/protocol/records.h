@@ -155,7 +155,7 @@ struct EpochRecord {
 // On the wire.
 inline constexpr std::size_t kMaxDescriptorSize = 55 + SegmentDescriptor::Extensions::kMaxSize;
 inline constexpr std::size_t kMaxCommitSize =
-    265 + SegmentDescriptor::Extensions::kMaxSize + Commit::Extensions::kMaxSize;
+    267 + SegmentDescriptor::Extensions::kMaxSize + Commit::Extensions::kMaxSize;
 inline constexpr std::size_t kMaxEpochRecordSize = 85 + EpochRecord::Extensions::kMaxSize;
 inline constexpr std::size_t kMinMemberRecordSize = 107;
 inline constexpr std::size_t kMaxMemberRecordSize = kMinMemberRecordSize + MemberRecord::Extensions::kMaxSize;

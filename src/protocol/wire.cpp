@@ -150,11 +150,13 @@ void WireWriter::write_commit(const Commit& commit) {
   write_u64(commit.previous_digest);
   write_u64(commit.group.number);
   write_u32(commit.group.discontinuity_count);
+  write_u8(commit.group.segment_count);
+  write_u8(commit.group.previous_segment_count);
   write_u32(commit.end_timestamp);
   const bool has_history = commit.history != StreamHistory{};
   write_u8(pack_flags(commit.flags.starts_with_keyframe, commit.flags.is_discontinuity, commit.flags.is_end_of_stream,
-                      commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group,
-                      has_history, commit.flags.is_video_paused));
+                      commit.group.starts_group, commit.group.follows_break, commit.group.fills_group, has_history,
+                      commit.flags.is_video_paused));
   if (has_history) {
     write_u64(commit.history.ended_timeline);
     write_short_duration(*this, commit.history.ended_position);
@@ -196,12 +198,15 @@ Commit WireReader::read_commit() {
                 .duration = Duration{read_u32()},
                 .digest = read_u64(),
                 .previous_digest = read_u64(),
-                .group = {read_u64(), read_u32()},
+                .group = {.number = read_u64(),
+                          .discontinuity_count = read_u32(),
+                          .segment_count = read_u8(),
+                          .previous_segment_count = read_u8()},
                 .end_timestamp = read_u32()};
   require_condition(commit.media_size <= kMaxSegmentSize);
   bool has_history = false;
   read_flags(commit.flags.starts_with_keyframe, commit.flags.is_discontinuity, commit.flags.is_end_of_stream,
-             commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group, has_history,
+             commit.group.starts_group, commit.group.follows_break, commit.group.fills_group, has_history,
              commit.flags.is_video_paused);
   if (has_history) {
     commit.history = {read_u64(),

@@ -30,7 +30,8 @@ constexpr Duration kMaxTakeoverRetryDelay = 240s;
 // Separates the epochs of publishers that start in the same microsecond. With kEpochStride it stays below
 // kLearningDelay, so that epochs do not run ahead of the clock.
 constexpr SegmentNumber kMaxEpochJitter = 100'000;
-// The numbers left to a predecessor that is cut off and still active: two days of segments.
+// The numbers left to a predecessor that is cut off and still active: two days of the default segments, and four hours
+// of the shortest. The Unix time in microseconds leaves far more, unless the wall clock has gone back.
 constexpr SegmentNumber kEpochStride = 180'000;
 // How far the saved discontinuity count leads that of the stream. The minimum leaves time for the write.
 constexpr std::uint32_t kMinDiscontinuityMargin = 2;

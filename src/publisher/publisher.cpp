@@ -71,7 +71,7 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
            config.saved_epoch, config.save_epoch, config.save_discontinuity_count, config.saved_end_segment,
            config.checkpoint, config.save_checkpoint, input_config_.max_segment_age, config.broadcast_id},
           signer_, registry_),
-      pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_,
+      pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_, config.segment_duration,
                 config.saved_discontinuity_count, output),
       mirror_(derive_seeder_key(config.key), derive_secret(config.entropy, "mirror"), server_,
               sequencer_.get_tracker()) {

@@ -23,7 +23,8 @@ struct PublisherConfig {
   Duration unix_time_offset{};  // Unix time minus the node's time.
   // Every publisher stands by while another is active. With this, it also lets the other start first.
   bool is_standby = false;
-  Duration live_delay = 4s;       // The longest that its viewers use.
+  Duration live_delay = 4s;                             // The longest that its viewers use.
+  Duration segment_duration = kDefaultSegmentDuration;  // The target by which its input is cut.
   bool is_input_finite = false;   // A file or a pipe: it is published from its first byte, and losing any is an error.
   std::optional<InputFile> file;  // The driver reads it by get_read_request, and nothing of it is discarded.
   std::optional<Duration> feed_delay;  // Of the path from the encoder. By default, that of set_input_transport.

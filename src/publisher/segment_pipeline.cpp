@@ -7,10 +7,8 @@
 namespace braidcast {
 namespace {
 
-// The moving averages span about this many segments, which is longer than a group of pictures.
-constexpr int kAveragedSegmentCount = 6;
-// Bounds the effect of input that arrives in a burst on the measured stream rate.
-constexpr Duration kMinSegmentDuration = 250ms;
+// The moving averages span about this long, which is longer than a group of pictures.
+constexpr Duration kAveragedDuration = 6s;
 
 Salt derive_salt(const Secret& entropy, SegmentNumber segment) {
   const Secret secret = derive_secret(entropy, "segment salt", std::bit_cast<ByteArray<sizeof(segment)>>(segment));
@@ -22,11 +20,13 @@ Salt derive_salt(const Secret& entropy, SegmentNumber segment) {
 }  // namespace
 
 SegmentPipeline::SegmentPipeline(const Signer& signer, const Secret& content_secret, const Secret& entropy,
-                                 Duration clock_offset, std::uint32_t min_discontinuity_count, NodeOutput& output)
+                                 Duration clock_offset, Duration target_duration, std::uint32_t min_discontinuity_count,
+                                 NodeOutput& output)
     : signer_(signer),
       content_secret_(content_secret),
       entropy_(entropy),
       clock_offset_(clock_offset),
+      target_duration_(target_duration),
       min_discontinuity_count_(min_discontinuity_count),
       output_(output) {}
 
@@ -61,7 +61,7 @@ void SegmentPipeline::open_segment(const SegmentPlacement& placement) {
                                      placement.timeline,
                                      placement.position,
                                      signer_.get_stream(),
-                                     kDefaultSegmentDuration,
+                                     target_duration_,
                                      SegmentDescriptor::Extensions::make_default()};
   open_commit_ = {.descriptor = descriptor,
                   .previous_digest = is_contiguous ? previous_digest_ : 0,
@@ -95,11 +95,13 @@ void SegmentPipeline::finish_segment(TimePoint finish_time, const InputSegment& 
   pending_segments_.push_back({open_commit_, compute_sha256(input.media), finish_time, open_junction_});
 
   const DataSize size = kMaxIpPacketSize * compute_packet_count(input.media.size());
-  mean_segment_size_.bytes += (size - mean_segment_size_).bytes / kAveragedSegmentCount;
+  const std::int64_t averaged_count = kAveragedDuration / target_duration_;
+  mean_segment_size_.bytes += (size - mean_segment_size_).bytes / averaged_count;
   // A segment that spans a pause would lower the measured rate, and the publisher would then feed too many seeders.
+  // Input that arrives in a burst would raise it.
   const Duration duration =
-      std::clamp(open_commit_.ingest_duration, kMinSegmentDuration, mean_segment_duration_ * 3 / 2);
-  mean_segment_duration_ += (duration - mean_segment_duration_) / kAveragedSegmentCount;
+      std::clamp(open_commit_.ingest_duration, target_duration_ / 4, mean_segment_duration_ * 3 / 2);
+  mean_segment_duration_ += (duration - mean_segment_duration_) / averaged_count;
   // The average starts from a guess and follows a rise slowly. A keyframe at most doubles a segment's size.
   const DataRate rate = size / std::max<Duration>(duration, 1s);
   peak_rate_ = std::max(peak_rate_, std::clamp(get_stream_rate(), rate / 2, rate));

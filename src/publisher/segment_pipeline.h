@@ -29,7 +29,7 @@ class SegmentPipeline {
  public:
   // `signer` and `output` must outlive the pipeline. `clock_offset` is stream time minus the node's time.
   SegmentPipeline(const Signer& signer, const Secret& content_secret, const Secret& entropy, Duration clock_offset,
-                  std::uint32_t min_discontinuity_count, NodeOutput& output);
+                  Duration target_duration, std::uint32_t min_discontinuity_count, NodeOutput& output);
 
   void begin_epoch(TimePoint now, const EpochRecord& record);
   void discard_unpublished_segments();
@@ -84,6 +84,7 @@ class SegmentPipeline {
   MacKey digest_key_ = derive_digest_key(content_secret_);
   Secret entropy_;
   Duration clock_offset_;
+  Duration target_duration_;
   std::uint32_t min_discontinuity_count_;
   NodeOutput& output_;
 
@@ -99,8 +100,8 @@ class SegmentPipeline {
   std::deque<std::pair<SegmentNumber, TimePoint>> eviction_times_;
   SegmentWindow window_;
   // Moving averages, which start from a typical broadcast stream.
-  DataSize mean_segment_size_{525'000};
-  Duration mean_segment_duration_ = 1s;
+  DataSize mean_segment_size_ = DataRate::from_kbps(4200) * target_duration_;
+  Duration mean_segment_duration_ = target_duration_;
   DataRate peak_rate_;
   std::uint64_t unpublished_count_ = 0;
   // Since the last commit. Only a later one shows that their media is lost, and not published by a successor.

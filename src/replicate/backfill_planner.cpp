@@ -32,7 +32,7 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
   has_awaited_origin_ |= scope.fed_count == 0 && now - start_time_ > kMaxOriginBusyDuration / 2;
   // The newest segments cannot be published before a longer backlog is.
   const bool serves_newest_first =
-      has_fast_origin(scope.fed_count) && scope.first_pending_segment + kJoinSegmentCount + 1 >= scope.end_segment;
+      has_fast_origin(scope) && scope.first_pending_segment + scope.join_segment_count + 1 >= scope.end_segment;
   const Endpoint own_endpoint = monitor_.get_own_endpoint().value_or(Endpoint{});
   std::vector<BackfillSegment> segments;
   for (const SegmentNumber number : find_missing_segments(scope, replication_requests)) {
@@ -40,7 +40,7 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
     if (number >= scope.end_segment || (download != nullptr && !download->is_backfill)) continue;
     BackfillSegment& segment =
         segments.emplace_back(BackfillSegment{number, store_.get_window().get_part_mask(number)});
-    const bool is_newest = number + kJoinSegmentCount > scope.newest_published_segment;
+    const bool is_newest = number + scope.join_segment_count > scope.newest_published_segment;
     if (is_newest && scope.serves_viewers) segment.holder_only_priority = segment.copied_priority = JobPriority::kJoin;
     // Seeders that catch up together take different segments first, which they can then exchange.
     if (!is_newest) segment.score = compute_copy_score(number, {own_endpoint, DataRate::from_mbps(1)});
@@ -51,7 +51,7 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
                            : find_holder_deficit(now, replication_requests, segment),
                 own_endpoint, is_needed ? JobPriority::kFirstCopy : JobPriority::kFallbackCopy, segment);
     if (!serves_newest_first) continue;
-    if (number + kJoinSegmentCount >= scope.end_segment) segment.origin_rank = 1;
+    if (number + scope.join_segment_count >= scope.end_segment) segment.origin_rank = 1;
     // The 2 s for restoring holders may have begun with this process, long before the origin returned.
     if (is_restoration(segment.copied_priority) && has_awaited_origin_) segment.origin_rank = 0;
   }
@@ -94,13 +94,13 @@ std::set<SegmentNumber, std::greater<>> BackfillPlanner::find_missing_segments(
   return segments;
 }
 
-bool BackfillPlanner::has_fast_origin(int fed_count) const {
+bool BackfillPlanner::has_fast_origin(const BackfillScope& scope) const {
   const StreamProfile& profile = fetcher_.get_state().subscription.profile;
   return std::ranges::any_of(fetcher_.get_paths(), [&](const auto& path) {
     const std::optional<Holdings>& holdings = path->get_status().holdings;
-    if (!path->is_origin() || !holdings || fed_count == 0) return false;
-    const int copy_count =
-        static_cast<int>(kJoinSegmentCount) * fed_count + kMinHolderCount * holdings->published.count_segments();
+    if (!path->is_origin() || !holdings || scope.fed_count == 0) return false;
+    const int copy_count = static_cast<int>(scope.join_segment_count) * scope.fed_count +
+                           kMinHolderCount * holdings->published.count_segments();
     return profile.get_rate() * profile.get_segment_duration() * copy_count <
            path->get_grant().get_burst_rate() * (1 - path->get_loss()) * kMaxOriginBusyDuration;
   });

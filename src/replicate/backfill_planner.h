@@ -9,9 +9,9 @@
 
 namespace braidcast {
 
-// A viewer that connects now may need this many of the newest published segments. The next older one is past the
-// default play deadline.
-inline constexpr SegmentNumber kJoinSegmentCount = 3;
+// A viewer that connects now may need this much of the newest published media. Older media is past the default play
+// deadline.
+inline constexpr Duration kJoinDuration = 3s;
 
 // Whether any of `paths` announces `segment` as published.
 bool is_announced(const Paths& paths, SegmentNumber segment);
@@ -20,6 +20,7 @@ bool is_announced(const Paths& paths, SegmentNumber segment);
 struct BackfillScope {
   SegmentNumber end_segment = 0;
   SegmentNumber newest_published_segment = 0;
+  SegmentNumber join_segment_count = kJoinDuration / kDefaultSegmentDuration;
   // Those from here to `end_segment` await their quorum.
   SegmentNumber first_pending_segment = UINT64_MAX;
   int fed_count = 0;           // The seeders that the origin feeds, or 0 if that is unknown.
@@ -54,7 +55,7 @@ class BackfillPlanner {
   // The copies that a pending segment may lack for its quorum.
   [[nodiscard]] CopyDeficit find_quorum_deficit(ReplicationRequests replication_requests, SegmentNumber segment) const;
   // Whether the origin can send all fed seeders the newest segments first, and still restore the whole window in time.
-  [[nodiscard]] bool has_fast_origin(int fed_count) const;
+  [[nodiscard]] bool has_fast_origin(const BackfillScope& scope) const;
 
   const ReplicaStore& store_;
   const MemberTable& members_;

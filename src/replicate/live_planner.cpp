@@ -7,8 +7,8 @@ namespace braidcast {
 namespace {
 
 // More than the segments that can await a quorum at once.
-constexpr SegmentNumber kMaxLiveSegmentCount = 8;
-constexpr SegmentNumber kMaxBacklogSegmentCount = 3;
+constexpr Duration kMaxLiveDuration = 8s;
+constexpr Duration kMaxBacklogDuration = 3s;
 // Deadlines are extended as needed, and only order the work.
 constexpr Duration kDeadlineDelay = 5s;
 constexpr Duration kStallTimeout = 2s;
@@ -27,7 +27,7 @@ SegmentNumber LivePlanner::update_plan(TimePoint now, const HeartbeatReply* acti
     first_live = std::max(first_live, open_segment);
     last_live = std::max(last_live, open_segment);
   }
-  first_live = std::max(first_live, last_live - std::min(last_live, kMaxLiveSegmentCount));
+  first_live = std::max(first_live, last_live - std::min(last_live, position_.count_segments(kMaxLiveDuration)));
   if (position_.has_stream_ended()) last_live = 0;
   const auto is_live = [&](SegmentNumber segment) { return segment >= first_live && segment <= last_live; };
 
@@ -41,7 +41,7 @@ SegmentNumber LivePlanner::update_plan(TimePoint now, const HeartbeatReply* acti
 
   // Every viewer waits for a successor's backlog, although its commits overtake it.
   const bool is_new_epoch = std::exchange(epoch_, position_.epoch) != position_.epoch;
-  const bool has_backlog = is_new_epoch && last_live <= epoch_ + kMaxBacklogSegmentCount;
+  const bool has_backlog = is_new_epoch && last_live <= epoch_ + position_.count_segments(kMaxBacklogDuration);
   for (SegmentNumber segment = has_backlog ? epoch_ : first_live; segment <= last_live; ++segment) {
     if (starts_fetches || fetches_.contains(segment)) start_fetch(now, segment);
     // Waiting at the live edge is no stall, or a seeder that was cut off would drop the segment on reconnecting.

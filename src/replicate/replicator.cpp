@@ -48,7 +48,7 @@ void Replicator::update_plans(TimePoint now, const PublisherView& publishers, Da
   if (is_spare_only || is_replication_peer)
     live_planner_.cancel_fetches(now, has_origin ? position_.epoch : UINT64_MAX);
   BackfillScope scope{live_planner_.update_plan(now, active_publisher_reply, fetches_live),
-                      position_.get_newest_published_segment()};
+                      position_.get_newest_published_segment(), position_.count_segments(kJoinDuration)};
   scope.has_spare_cpu = has_spare_cpu;
   if (active_publisher_reply != nullptr) {
     scope.first_pending_segment =

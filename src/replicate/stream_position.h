@@ -31,6 +31,10 @@ struct StreamPosition {
   // Returns 0 if there is none.
   [[nodiscard]] SegmentNumber get_newest_published_segment() const;
   [[nodiscard]] SegmentNumber get_newest_commit_segment() const;
+  [[nodiscard]] Duration get_target_duration() const {
+    return newest_commit ? newest_commit->descriptor.target_duration : kDefaultSegmentDuration;
+  }
+  [[nodiscard]] SegmentNumber count_segments(Duration duration) const { return duration / get_target_duration(); }
   [[nodiscard]] bool has_stream_ended() const;
   // Sets the signed records that prove `epoch` and the newest commit to a publisher. With `includes_open_segment`, also
   // that of the newest segment, if it is unpublished.

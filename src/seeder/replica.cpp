@@ -58,8 +58,7 @@ ReplicaStatistics Replica::get_statistics(TimePoint now) const {
           .stream = get_stream(),
           .is_live = content_->has_open_stream,
           .commit_age = now - std::min(commit_time_, now),
-          .viewer_count = audience_.count_viewers(
-              position_.newest_commit ? position_.newest_commit->descriptor.target_duration : kDefaultSegmentDuration),
+          .viewer_count = audience_.count_viewers(position_.get_target_duration()),
           .reported_counts = reported_counts_,
           .media_rate = store_.get_window().get_media_rate(),
           .exceeds_admitted_rate = load_.exceeds_admitted_rate()};

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxExpiredUncommittedCount = 256;
 // Longer than a segment takes to reach the last seeder of a large pool.
 constexpr Duration kSpreadDuration = 1s;
 // A commit can be missed for each segment that awaited its quorum when this seeder lost contact.
-constexpr int kMaxMissedCommitCount = 3;
+constexpr Duration kMaxUncommittedDuration = 3s;
 // A publisher counts a seeder's acknowledgement for less than this after the last heartbeat.
 constexpr Duration kAcknowledgementLifetime = 3s;
 // A clock offset is too high by at most about this much.
@@ -39,6 +39,7 @@ bool ReplicaStore::add_part(TimePoint now, const PartPointer& part) {
 }
 
 void ReplicaStore::add_commit(TimePoint now, const Commit& commit, std::optional<Duration> clock_offset) {
+  target_duration_ = commit.descriptor.target_duration;
   const SegmentNumber segment = commit.descriptor.segment;
   if (has_expired(segment) || window_.find_commit(segment) != nullptr) return;
   const TimePoint publication_time{commit.descriptor.ingest_time.time_since_epoch() + commit.ingest_duration +
@@ -134,8 +135,9 @@ std::vector<ReplicaStore::PromisedSegment> ReplicaStore::find_promised_segments(
     const bool has_commit = state.commit_epoch != 0;
     commit_count += has_commit;
     if (!state.is_stored() || state.eviction_time - kRetentionMargin < time) continue;
-    if (!has_commit && !state.is_announced && ++uncommitted_count > kMaxMissedCommitCount) continue;
-    segments.push_back({segment, commit_count <= 2 + std::chrono::ceil<std::chrono::seconds>(report_delay).count() &&
+    if (!has_commit && !state.is_announced && ++uncommitted_count * target_duration_ > kMaxUncommittedDuration)
+      continue;
+    segments.push_back({segment, (commit_count - 1) * target_duration_ < 2 * kSpreadDuration + report_delay &&
                                      now - state.store_time < kSpreadDuration + report_delay});
   }
   return segments;

@@ -64,7 +64,8 @@ class ReplicaStore {
   std::map<SegmentNumber, Entry> entries_;
   std::map<SegmentNumber, SegmentNumber> newest_expired_segments_;  // By epoch.
   std::set<SegmentNumber> expired_uncommitted_segments_;
-  SegmentNumber ended_segment_ = 0;  // An expired one whose commit is still in the window.
+  SegmentNumber ended_segment_ = 0;                     // An expired one whose commit is still in the window.
+  Duration target_duration_ = kDefaultSegmentDuration;  // By the latest commit.
   int stored_count_ = 0;
 };
 

@@ -78,7 +78,7 @@ bool Playout::leads_newest_epoch(TimePoint now, const SegmentDescriptor& edge) c
   const std::optional<Duration> clock_offset = fetcher_.get_clock_offset(now, newest.epoch);
   if (!lead || !clock_offset) return false;
   const Duration age = now - TimePoint{newest.ingest_time.time_since_epoch() - *clock_offset};
-  return age<live_delay_&& * lead> age + kMinEpochLead;
+  return *lead > age + kMinEpochLead && age < schedule_.get_live_delay();
 }
 
 void Playout::add_edge(TimePoint now, const SegmentDescriptor& edge) {
@@ -104,7 +104,11 @@ void Playout::add_commit(TimePoint now, const Commit& commit) {
   add_descriptor(now, commit.descriptor);
   start_selector_.add_commit(commit);
   reporter_.add_commit(now, commit);
+  const TimelineEntry* entry = timeline_.find_entry(commit.descriptor.segment);
+  const bool was_complete = entry != nullptr && entry->is_complete();
   timeline_.add_commit(now, commit);
+  if (delay_controller_) delay_controller_->add_commit(commit);
+  if (!was_complete) record_completion(now, commit.descriptor.segment);
   if (commit.flags.is_end_of_stream && commit.descriptor.segment > announced_end_.last_segment) {
     announced_end_ = {commit.descriptor.timeline, commit.get_end_position(), commit.descriptor.segment};
     announced_end_time_ = now;
@@ -115,12 +119,29 @@ void Playout::add_commit(TimePoint now, const Commit& commit) {
 void Playout::add_part(TimePoint now, const PartPointer& part) {
   TimelineEntry* entry = timeline_.find_entry(part->get_manifest().descriptor.segment);
   if (entry == nullptr || !entry->add_part(part)) return;
+  record_completion(now, entry->segment);
   if (releases_early_ || start_lead_.is_active() || entry->has_reused_parts ||
-      now >= entry->local_ingest_time + live_delay_ - get_release_guard(now))
+      now >= schedule_.compute_deadline(entry->local_ingest_time) - get_release_guard(now))
     next_timeout_ = now;
 }
 
+// The segments of a join are late for other reasons than the link.
+void Playout::record_completion(TimePoint now, SegmentNumber segment) {
+  if (!delay_controller_ || played_count_ == 0) return;
+  if (const TimelineEntry* entry = timeline_.find_entry(segment);
+      entry != nullptr && entry->is_timed && entry->is_complete())
+    delay_controller_->record_completion(fetcher_.get_state(), now - entry->local_ingest_time);
+}
+
+void Playout::update_live_delay(TimePoint now) {
+  if (const std::optional<Duration> live_delay = delay_controller_->update_delay(now, fetcher_.get_state())) {
+    schedule_.set_live_delay(now, *live_delay);
+    output_.emit_event(LiveDelayEvent{*live_delay});
+  }
+}
+
 void Playout::process_timeouts(TimePoint now) {
+  if (delay_controller_) update_live_delay(now);
   if (timeline_.get_newest().segment != 0) reporter_.detect_pause(now);
   if (reporter_.is_resuming()) report_rest_of_recorded_stream(now);
   if (!timeline_.has_started()) start_timeline(now);
@@ -146,7 +167,9 @@ void Playout::start_timeline(TimePoint now) {
 
 // The playout never reaches an end whose deadline preceded its start. All deadlines pass within a live delay.
 void Playout::report_rest_of_recorded_stream(TimePoint now) {
-  if (announced_end_.last_segment != timeline_.get_newest().segment || now - announced_end_time_ < live_delay_) return;
+  if (announced_end_.last_segment != timeline_.get_newest().segment ||
+      now - announced_end_time_ < schedule_.get_live_delay())
+    return;
   announced_end_time_ = kNever;
   reporter_.end_stream(announced_end_);
 }
@@ -156,7 +179,8 @@ void Playout::begin_awaited_stream(TimePoint now) {
   const std::optional<StreamOrigin> origin = start_selector_.find_awaited_origin(now, timeline_.get_newest());
   if (!origin) return;
   const auto is_due_before_origin = [&](const TimelineEntry& entry) {
-    return entry.is_timed && entry.commit && !entry.is_replaced && now < entry.local_ingest_time + live_delay_ &&
+    return entry.is_timed && entry.commit && !entry.is_replaced &&
+           now < schedule_.compute_deadline(entry.local_ingest_time) &&
            std::pair(entry.commit->descriptor.timeline, entry.commit->descriptor.position) <
                std::pair(origin->timeline, origin->position);
   };
@@ -186,7 +210,8 @@ void Playout::update_downloads(TimePoint now) {
   const bool is_overdue = schedule_backlog(now);
   for (TimelineEntry& entry : timeline_.get_entries()) {
     if (entry.learn_time == kNever && is_overdue) continue;
-    const TimePoint deadline = preroll_.extend_deadline(entry.local_ingest_time + live_delay_ - kFinalGuard);
+    const TimePoint deadline =
+        preroll_.extend_deadline(schedule_.compute_deadline(entry.local_ingest_time) - kFinalGuard);
     if (entry.is_replaced && !keeps_download(entry)) part_reuse_.cancel_download(now, entry);
     const bool is_in_next_stream = end != nullptr && entry.segment > end->last_segment;
     if (entry.is_replaced || deadline <= now || (!is_in_next_stream && reporter_.has_passed(entry))) continue;
@@ -219,7 +244,7 @@ bool Playout::schedule_backlog(TimePoint now) {
        is_overdue && ingest_time + duration < now &&
        std::ssize(backlog_segments_) * timeline_.get_newest().target_duration < kScheduledBacklogDuration;
        ++segment, ingest_time += duration) {
-    const TimePoint deadline = ingest_time + live_delay_ - kFinalGuard;
+    const TimePoint deadline = schedule_.compute_deadline(ingest_time) - kFinalGuard;
     if (deadline > now) backlog_segments_.push_back(segment);
     if (deadline > now || fetcher_.has_segment(segment)) fetcher_.schedule_segment(now, segment, deadline, ingest_time);
   }
@@ -251,7 +276,7 @@ TimePoint Playout::release_entries(TimePoint now) {
     if (preroll_.is_active(now)) return now + kPollInterval;
     const TimelineEntry& entry = timeline_.get_entries().front();
     if (entry.is_timed && now >= reporter_.get_next_deadline()) reporter_.report_media_before(entry);
-    TimePoint deadline = entry.local_ingest_time + live_delay_;
+    TimePoint deadline = schedule_.compute_deadline(entry.local_ingest_time);
     // The estimate from the next segment's time is too late if the encoder or the publisher stalled in between.
     if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(timeline_.get_stream_entries()));
     if (!entry.is_complete()) deadline = std::min(deadline, compute_blocking_deadline(now));
@@ -273,8 +298,8 @@ TimePoint Playout::release_entries(TimePoint now) {
 }
 
 Duration Playout::compute_release_lead(TimePoint now, std::span<const TimelineEntry> entries) const {
-  return get_release_guard(now) +
-         std::max(compute_continuation_lead(entries), std::min(compute_burst_lead(entries), live_delay_ / 2));
+  return get_release_guard(now) + std::max(compute_continuation_lead(entries),
+                                           std::min(compute_burst_lead(entries), schedule_.get_live_delay() / 2));
 }
 
 // Entries leave in order, and those of a burst share a deadline.
@@ -282,12 +307,13 @@ TimePoint Playout::compute_blocking_deadline(TimePoint now) const {
   const std::span<const TimelineEntry> entries = timeline_.get_stream_entries();
   const std::span<const TimelineEntry> later = entries.subspan(1);
   if (is_unused_number(entries, timeline_.get_newest()) && later.front().is_timed && later.front().is_complete())
-    return later.front().local_ingest_time + live_delay_ - compute_release_lead(now, later);
+    return schedule_.compute_deadline(later.front().local_ingest_time) - compute_release_lead(now, later);
   const auto playable = std::ranges::find_if(later, [&](const TimelineEntry& entry) {
     return entry.epoch == entries.front().epoch && entry.is_timed && !entry.is_replaced && entry.is_complete() &&
            entry.commit.value().flags.starts_with_keyframe;
   });
-  return playable == later.end() ? kNever : playable->local_ingest_time + live_delay_ - kBlockedSegmentGuard;
+  return playable == later.end() ? kNever
+                                 : schedule_.compute_deadline(playable->local_ingest_time) - kBlockedSegmentGuard;
 }
 
 void Playout::end_stream() {
@@ -349,7 +375,7 @@ bool Playout::is_first_entry_duplicate(TimePoint now) {
     return other.is_complete() && has_same_start(other.commit.value());
   };
   const bool may_complete = keeps_download(first) && std::ranges::none_of(entries, is_complete_copy) &&
-                            now < first.local_ingest_time + live_delay_ - kFinalGuard;
+                            now < schedule_.compute_deadline(first.local_ingest_time) - kFinalGuard;
   return !first.is_timed || !(first.is_complete() || may_complete) || std::ranges::any_of(entries, extends_first) ||
          std::ranges::any_of(entries, precedes_first);
 }
@@ -385,14 +411,18 @@ void Playout::play_first_entry(TimePoint now) {
   reporter_.record_played(entry);
   keyframe_gate_.record_played(commit.flags);
   playout_delay_ = now - entry.local_ingest_time;
-  start_lead_.record_release(now, entry.local_ingest_time + live_delay_);
-  output_.emit_event(PlayedEvent{{commit, std::move(entry.parts)}, follows_gap, entry.local_ingest_time + live_delay_});
+  const TimePoint deadline = schedule_.compute_deadline(entry.local_ingest_time);
+  start_lead_.record_release(now, deadline);
+  output_.emit_event(
+      PlayedEvent{{commit, std::move(entry.parts)}, follows_gap, deadline, false, entry.local_ingest_time});
   ++played_count_;
   fetcher_.report_segment(true);
   timeline_.remove_first_entry(now);
 }
 
 void Playout::skip_first_entry(TimePoint now, SkipReason reason) {
+  if (delay_controller_ && played_count_ > 0 && !timeline_.get_entries().front().is_complete())
+    delay_controller_->record_miss(timeline_.get_newest().target_duration);
   reporter_.report_first_entry(timeline_.get_stream_entries(), timeline_.get_next_end(), reason);
   timeline_.remove_first_entry(now);
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory>
+
+#include "viewer/delay_controller.h"
 #include "viewer/keyframe_gate.h"
 #include "viewer/part_reuse.h"
 #include "viewer/preroll.h"
@@ -13,10 +16,11 @@ namespace braidcast {
 // Has the segments of the timeline fetched, and plays each at its deadline or reports it as skipped.
 class Playout {
  public:
-  // See ViewerConfig for `outlives_stream` and `releases_early`.
+  // See ViewerConfig for the last three.
   Playout(Duration live_delay, const Secret& content_secret, ViewerFetcher& fetcher, NodeOutput& output,
-          bool outlives_stream = false, bool releases_early = false)
-      : live_delay_(live_delay),
+          bool outlives_stream = false, bool releases_early = false, bool adapts_live_delay = false)
+      : schedule_(live_delay),
+        delay_controller_(adapts_live_delay ? std::make_unique<DelayController>(live_delay) : nullptr),
         outlives_stream_(outlives_stream),
         releases_early_(releases_early),
         fetcher_(fetcher),
@@ -26,7 +30,7 @@ class Playout {
   // For a recorder, before any other call. It plays nothing that precedes `cursor`, and reports what follows it.
   void resume_from_cursor(const PlaybackCursor& cursor);
   // For a switch, before any other call. It plays the first keyframe as soon as it has it; see StartLead.
-  void allow_start_lead() { start_lead_ = StartLead(live_delay_); }
+  void allow_start_lead() { start_lead_ = StartLead(schedule_.get_live_delay()); }
   void add_welcome(TimePoint now, const Welcome& welcome) { start_selector_.add_welcome(now, welcome); }
   void add_offer(const ConnectionOffer& offer) { reporter_.add_welcome_clock(offer.hello_time, offer.clock); }
   // Takes the newest segment that a sender announces.
@@ -61,6 +65,8 @@ class Playout {
   // The media from the start of `earlier` to that of `later`, if their timelines are related.
   [[nodiscard]] std::optional<Duration> measure_lead(const SegmentDescriptor& earlier,
                                                      const SegmentDescriptor& later) const;
+  void record_completion(TimePoint now, SegmentNumber segment);
+  void update_live_delay(TimePoint now);
   void start_timeline(TimePoint now);
   void report_rest_of_recorded_stream(TimePoint now);
   void begin_awaited_stream(TimePoint now);
@@ -92,16 +98,17 @@ class Playout {
   // When try_early_release must next be called for `start_lead_`.
   [[nodiscard]] TimePoint compute_lead_timeout(TimePoint now) const;
 
-  Duration live_delay_;
+  DeadlineSchedule schedule_;
+  std::unique_ptr<DelayController> delay_controller_;  // Null with a fixed delay.
   bool outlives_stream_;
   bool releases_early_;
   ViewerFetcher& fetcher_;
   NodeOutput& output_;
-  StartSelector start_selector_{live_delay_, fetcher_};
-  PlayoutTimeline timeline_{live_delay_, fetcher_};
+  StartSelector start_selector_{schedule_, fetcher_};
+  PlayoutTimeline timeline_{schedule_, fetcher_};
   PartReuse part_reuse_;
-  SkipReporter reporter_{live_delay_, fetcher_, output_};
-  ReleaseGuard release_guard_{live_delay_};
+  SkipReporter reporter_{schedule_, fetcher_, output_};
+  ReleaseGuard release_guard_{schedule_.get_live_delay()};
   TimePoint clock_check_time_ = kDistantPast;
   TimePoint next_timeout_ = kNever;
   TimePoint release_time_ = kNever;  // The last result of release_entries. An event may bring `next_timeout_` forward.

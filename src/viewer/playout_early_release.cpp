@@ -16,11 +16,11 @@ bool Playout::try_early_release(TimePoint now) {
   }
   if (played_count_ == 0 && entry.commit) {
     // A live segment needs its own duration, its commit and its repairs.
-    start_lead_.limit_duration(live_delay_ - entry.commit->descriptor.target_duration * 3 / 2 -
+    start_lead_.limit_duration(schedule_.get_live_delay() - entry.commit->descriptor.target_duration * 3 / 2 -
                                2 * fetcher_.get_state().round_duration);
   }
-  const bool is_lead_due =
-      start_lead_.is_active() && now >= start_lead_.compute_release_time(entry.local_ingest_time + live_delay_);
+  const bool is_lead_due = start_lead_.is_active() &&
+                           now >= start_lead_.compute_release_time(schedule_.compute_deadline(entry.local_ingest_time));
   if (!(releases_early_ || is_lead_due) || !fetcher_.get_clock().is_confirmed_since(clock_check_time_)) return false;
   if (!can_play_early(now)) return preroll_.is_active(now) && advance_preroll(now);
   play_first_entry(now);
@@ -30,7 +30,7 @@ bool Playout::try_early_release(TimePoint now) {
 TimePoint Playout::compute_lead_timeout(TimePoint now) const {
   const TimelineEntry& entry = timeline_.get_stream_entries().front();
   if (!start_lead_.is_active() || !entry.is_complete()) return kNever;
-  const TimePoint release_time = start_lead_.compute_release_time(entry.local_ingest_time + live_delay_);
+  const TimePoint release_time = start_lead_.compute_release_time(schedule_.compute_deadline(entry.local_ingest_time));
   return release_time > now ? release_time : now + kPollInterval;
 }
 
@@ -39,7 +39,7 @@ bool Playout::can_play_early(TimePoint now) const {
   const std::span<const TimelineEntry> entries = timeline_.get_stream_entries();
   const TimelineEntry& entry = entries.front();
   if (!entry.is_timed || entry.is_replaced || !entry.is_complete() || entries.size() < 2 ||
-      now >= entry.local_ingest_time + live_delay_ - ReleaseGuard::kMinDuration)
+      now >= schedule_.compute_deadline(entry.local_ingest_time) - ReleaseGuard::kMinDuration)
     return false;
   const Commit& commit = entry.commit.value();
   const TimelineEntry& next = entries[1];
@@ -54,7 +54,7 @@ bool Playout::can_end_preroll(TimePoint now) const {
   const FetchState& state = fetcher_.get_state();
   TimePoint end_time = now;
   for (const TimelineEntry& entry : timeline_.get_stream_entries()) {
-    const TimePoint deadline = entry.local_ingest_time + live_delay_;
+    const TimePoint deadline = schedule_.compute_deadline(entry.local_ingest_time);
     if (entry.is_complete() || preroll_.extend_deadline(deadline) == deadline ||
         entry.segment >= timeline_.get_newest().segment)
       continue;
@@ -66,13 +66,14 @@ bool Playout::can_end_preroll(TimePoint now) const {
 
 bool Playout::advance_preroll(TimePoint now) {
   TimelineEntry& entry = timeline_.get_entries().front();
-  const TimePoint deadline = entry.local_ingest_time + live_delay_;
+  const TimePoint deadline = schedule_.compute_deadline(entry.local_ingest_time);
   const bool is_due = now >= deadline - ReleaseGuard::kMinDuration;
   if (entry.is_timed && !entry.is_replaced && entry.is_complete()) {
     if (!is_due) return false;
     const Commit& commit = entry.commit.value();
     keyframe_gate_.record_played(commit.flags);
-    output_.emit_event(PlayedEvent{{commit, std::move(entry.parts)}, preroll_.has_gap_before(commit), deadline, true});
+    output_.emit_event(PlayedEvent{
+        {commit, std::move(entry.parts)}, preroll_.has_gap_before(commit), deadline, true, entry.local_ingest_time});
     preroll_.record_released(commit);
   } else {
     const Download* download = fetcher_.find_segment(entry.segment);

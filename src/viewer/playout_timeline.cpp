@@ -160,7 +160,7 @@ void PlayoutTimeline::update_times(TimePoint now) {
     } else if (entry->segment > newest_.segment) {
       // While the encoder stalls, the prediction follows the present.
       entry->local_ingest_time = std::max(predict_next_ingest_time(now).value_or(now),
-                                          now - std::min(2 * segment_duration, live_delay_ * 3 / 4));
+                                          now - std::min(2 * segment_duration, schedule_.get_live_delay() * 3 / 4));
     } else if (entry->segment == newest_.segment) {
       entry->local_ingest_time = now - segment_duration;
     } else {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "fetch/viewer_fetcher.h"
+#include "viewer/deadline_schedule.h"
 
 namespace braidcast {
 
@@ -43,7 +44,7 @@ struct StreamEnd {
 // The segments ahead of a viewer, of all epochs, in the order of their numbers and with their times on its clock.
 class PlayoutTimeline {
  public:
-  PlayoutTimeline(Duration live_delay, ViewerFetcher& fetcher) : live_delay_(live_delay), fetcher_(fetcher) {}
+  PlayoutTimeline(const DeadlineSchedule& schedule, ViewerFetcher& fetcher) : schedule_(schedule), fetcher_(fetcher) {}
 
   // A descriptor also shows that the earlier segments of its epoch exist. Returns whether it changes the timeline.
   bool add_descriptor(TimePoint now, const SegmentDescriptor& descriptor);
@@ -80,7 +81,7 @@ class PlayoutTimeline {
   void update_times(TimePoint now);
   void mark_replaced_entries();
 
-  Duration live_delay_;
+  const DeadlineSchedule& schedule_;
   ViewerFetcher& fetcher_;
   std::vector<TimelineEntry> entries_;
   SegmentNumber first_segment_ = 0;  // 0 until the timeline starts.

@@ -162,7 +162,7 @@ TimePoint SkipReporter::compute_report_time(Entries entries) const {
   // In a split network, a later entry may have announced the same media first.
   const TimePoint learn_time = std::ranges::min_element(entries, {}, &TimelineEntry::learn_time)->learn_time;
   return std::max(std::max(get_next_deadline() - unlocated_duration_, learn_time) + kRecordTimeout,
-                  find_ingest_time(entries.front()).value_or(kDistantPast) + live_delay_);
+                  schedule_.compute_deadline(find_ingest_time(entries.front()).value_or(kDistantPast)));
 }
 
 // An estimate that is too high costs the media that it covers, so it waits while a later number may still get a record.
@@ -173,7 +173,7 @@ TimePoint SkipReporter::compute_estimate_time(Entries entries) const {
   TimePoint deadline = kDistantPast;
   for (const TimelineEntry& later : entries.subspan(1)) {
     if (later.descriptor || later.learn_time == kNever) break;
-    deadline = later.local_ingest_time + live_delay_;
+    deadline = schedule_.compute_deadline(later.local_ingest_time);
   }
   return std::min(compute_report_time(entries), deadline);
 }
@@ -188,7 +188,7 @@ bool SkipReporter::align_with_successor(const TimelineEntry& entry) {
   if (interval < -kMaxEstimateError) return true;
   const std::optional<DatedCommit> newest = find_newest_commit(cursor_.timeline);
   if (!newest || newest->commit.descriptor.epoch < entry.epoch)
-    return entry.segment != entry.epoch || run_time_ >= entry.local_ingest_time + live_delay_ / 2;
+    return entry.segment != entry.epoch || run_time_ >= entry.local_ingest_time + schedule_.get_live_delay() / 2;
   const Commit& commit = newest->commit;
   // Regular timestamps that confirm the positions show a late copy, whose segments the viewer has had.
   const std::optional<Duration> step = compute_timestamp_step(reference, commit.end_timestamp, commit.duration);
@@ -370,9 +370,9 @@ std::optional<Duration> SkipReporter::locate_entry(const TimelineEntry& entry) c
   if (entry.commit) return measure_distance({*entry.commit, ingest_time});
   if (const std::optional<Duration> distance = locate_descriptor(*entry.descriptor)) return distance;
   // A segment that is published again is old at its announcement, and its commit follows within a few round trips.
-  const TimePoint timeout =
-      std::clamp(entry.learn_time, *ingest_time + live_delay_ * 5 / 8, *ingest_time + live_delay_ * 13 / 16) +
-      live_delay_ / 8;
+  const TimePoint timeout = std::clamp(entry.learn_time, *ingest_time + schedule_.get_live_delay() * 5 / 8,
+                                       *ingest_time + schedule_.get_live_delay() * 13 / 16) +
+                            schedule_.get_live_delay() / 8;
   if (run_time_ < timeout) return std::nullopt;
   return measure_distance({{.descriptor = *entry.descriptor}, ingest_time});
 }
@@ -396,7 +396,7 @@ void SkipReporter::report_skip(SkippedEvent event) {
   if (event.duration <= 0s) return;
   // The senders and the publisher are not the cause of what a viewer could not request or receive while it was paused.
   const bool is_missing = event.reason == SkipReason::kIncomplete || event.reason == SkipReason::kUnpublished;
-  if (is_missing && run_time_ - resume_time_ < live_delay_) event.reason = SkipReason::kLate;
+  if (is_missing && run_time_ - resume_time_ < schedule_.get_live_delay()) event.reason = SkipReason::kLate;
   cursor_.record_skip(event.duration);
   // A stream begins at its first keyframe.
   if (cursor_.last_segment == 0 && event.reason == SkipReason::kNoKeyframe) return;

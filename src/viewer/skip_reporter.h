@@ -12,8 +12,8 @@ class SkipReporter {
  public:
   using Entries = std::span<const TimelineEntry>;
 
-  SkipReporter(Duration live_delay, ViewerFetcher& fetcher, NodeOutput& output)
-      : live_delay_(live_delay), fetcher_(fetcher), output_(output) {}
+  SkipReporter(const DeadlineSchedule& schedule, ViewerFetcher& fetcher, NodeOutput& output)
+      : schedule_(schedule), fetcher_(fetcher), output_(output) {}
 
   // Continues from the cursor of an earlier process. The media up to this viewer's start becomes one skip.
   void resume_from_cursor(const PlaybackCursor& cursor);
@@ -53,7 +53,7 @@ class SkipReporter {
   // Until when the report of the first entry waits for a record that gives its exact duration.
   [[nodiscard]] TimePoint compute_estimate_time(Entries entries) const;
   // The deadline of the first byte that is neither played nor reported.
-  [[nodiscard]] TimePoint get_next_deadline() const { return cursor_.ingest_time + live_delay_; }
+  [[nodiscard]] TimePoint get_next_deadline() const { return schedule_.compute_deadline(cursor_.ingest_time); }
 
   // A successor that cannot measure its gap continues from an old commit, so its positions are only lower bounds.
   // Moves the cursor to `entry` if its position has passed but its ingest time has not. Returns false while the first
@@ -117,7 +117,7 @@ class SkipReporter {
   // Sets `event.segment_count`.
   void report_skip(SkippedEvent event);
 
-  Duration live_delay_;
+  const DeadlineSchedule& schedule_;
   ViewerFetcher& fetcher_;
   NodeOutput& output_;
   State state_ = State::kJoining;

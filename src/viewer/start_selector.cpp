@@ -51,8 +51,9 @@ void StartSelector::add_commit(const Commit& commit) {
   if (commit.descriptor.segment <= published_.segment) return;
   published_ = commit.descriptor;
   keyframe_segment_.reset();
-  if (!commit.group.starts_group) keyframe_segment_ = published_.segment - 1;
-  if (commit.group.starts_group && commit.group.follows_full_group) keyframe_segment_ = published_.segment;
+  keyframe_period_ = std::max(commit.group.segment_count, commit.group.previous_segment_count);
+  if (keyframe_period_ > 1 && !commit.group.is_in_break())
+    keyframe_segment_ = published_.segment - (commit.group.segment_count - 1);
   const bool is_initial_timeline = published_.timeline == initial_commit_.descriptor.timeline;
   const std::uint8_t pause_count =
       is_initial_timeline ? commit.history.pause_count - initial_commit_.history.pause_count : 1;
@@ -111,21 +112,22 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
     // Only a commit shows the stream's rate, but a short live delay leaves no time to wait for it.
     const bool can_wait =
         state.compute_round_count(std::max(now, origin->ingest_time + segment_duration) + transfer_duration,
-                                  origin->ingest_time + live_delay_) >= 3;
+                                  schedule_.compute_deadline(origin->ingest_time)) >= 3;
     return can_wait && published_.segment == 0 ? std::nullopt : std::optional(newest.epoch);
   }
 
   const std::optional<Duration> offset = fetcher_.get_clock_offset(now, published_.epoch);
   if (!offset) return std::nullopt;
-  const TimePoint deadline{published_.ingest_time.time_since_epoch() - *offset + live_delay_};
+  const TimePoint deadline = schedule_.compute_deadline(TimePoint{published_.ingest_time.time_since_epoch() - *offset});
   const int round_count = state.compute_round_count(now + transfer_duration, deadline);
   const auto find_oldest_segment = [&](Duration min_time_left) {
-    if (has_preroll && keyframe_segment_) min_time_left -= segment_duration;
+    if (has_preroll && keyframe_segment_) min_time_left -= segment_duration * (keyframe_period_ - 1);
     const Duration spare_time = std::clamp<Duration>(deadline - now - min_time_left, 0s, kMaxStartupAge);
     const SegmentNumber segment = published_.segment - std::min<SegmentNumber>(spare_time / segment_duration,
                                                                                published_.segment - published_.epoch);
-    const bool lacks_keyframe = keyframe_segment_ && (*keyframe_segment_ - segment) % 2 != 0;
-    return lacks_keyframe && segment < published_.segment ? segment + 1 : segment;
+    if (!keyframe_segment_) return segment;
+    if (segment > *keyframe_segment_) return published_.segment;
+    return segment + (*keyframe_segment_ - segment) % keyframe_period_;
   };
   if (round_count > 0 && !has_small_senders(state) && std::ranges::none_of(state.senders, &Path::is_near_capacity)) {
     selection_time_ = now;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fetch/viewer_fetcher.h"
+#include "viewer/deadline_schedule.h"
 
 namespace braidcast {
 
@@ -14,7 +15,7 @@ struct StreamOrigin {
 // Chooses the segment with which a viewer starts.
 class StartSelector {
  public:
-  StartSelector(Duration live_delay, ViewerFetcher& fetcher) : live_delay_(live_delay), fetcher_(fetcher) {}
+  StartSelector(const DeadlineSchedule& schedule, ViewerFetcher& fetcher) : schedule_(schedule), fetcher_(fetcher) {}
 
   void add_welcome(TimePoint now, const Welcome& welcome);
   void add_commit(const Commit& commit);
@@ -39,10 +40,11 @@ class StartSelector {
   [[nodiscard]] Duration get_join_position() const { return initial_commit_.get_end_position() + initial_commit_age_; }
   void update_missed_end(const Commit& commit);
 
-  Duration live_delay_;
+  const DeadlineSchedule& schedule_;
   ViewerFetcher& fetcher_;
   SegmentDescriptor published_;                    // Of the newest commit.
-  std::optional<SegmentNumber> keyframe_segment_;  // Set if every second segment seems to begin with a keyframe.
+  std::optional<SegmentNumber> keyframe_segment_;  // The latest, unless every segment seems to have one.
+  int keyframe_period_ = 1;                        // In segments.
   Duration resume_position_{};                // From where a viewer that joined in a pause of the input accounts, or 0.
   Commit initial_commit_;                     // In the first Welcome.
   Duration initial_commit_age_{};             // Since its publication, at that Welcome.

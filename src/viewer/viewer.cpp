@@ -46,7 +46,7 @@ Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
 
 std::unique_ptr<Playout> Viewer::make_playout() {
   return std::make_unique<Playout>(config_.live_delay, config_.token.content_secret, fetcher_, output_,
-                                   config_.outlives_stream, config_.releases_early);
+                                   config_.outlives_stream, config_.releases_early, config_.adapts_live_delay);
 }
 
 void Viewer::switch_stream(TimePoint now, std::string_view name) {

@@ -35,7 +35,17 @@ struct ViewerConfig {
   // It fetches nothing until Viewer::switch_stream. Implied if `token` neither selects a name nor covers the default
   // stream.
   bool starts_idle = false;
+  // It chooses the shortest delay up to `live_delay` that its link sustains, and emits a LiveDelayEvent at each change.
+  bool adapts_live_delay = false;
 };
+
+// Stands for "auto" where a live delay is a number of milliseconds.
+inline constexpr int kAutomaticLiveDelayMs = -1;
+
+inline void set_live_delay(ViewerConfig& config, int live_delay_ms) {
+  config.adapts_live_delay = live_delay_ms == kAutomaticLiveDelayMs;
+  config.live_delay = config.adapts_live_delay ? ViewerConfig{}.live_delay : live_delay_ms * 1ms;
+}
 
 struct SenderStatistics {
   Endpoint endpoint;

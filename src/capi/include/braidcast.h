@@ -28,7 +28,8 @@ typedef enum BraidcastEventType {
   BRAIDCAST_EVENT_TOKEN_RENEWED,
   BRAIDCAST_EVENT_RENEWAL_FAILED,
   BRAIDCAST_EVENT_STREAM_LIST, /* `streams` has `stream_count` entries, ordered by name. */
-  BRAIDCAST_EVENT_LIST_FAILED
+  BRAIDCAST_EVENT_LIST_FAILED,
+  BRAIDCAST_EVENT_LIVE_DELAY /* Only with BRAIDCAST_LIVE_DELAY_AUTO. The live delay is now `duration_ms`. */
 } BraidcastEventType;
 
 /* Bits of BraidcastEvent.flags. */
@@ -38,6 +39,9 @@ enum {
   BRAIDCAST_FLAG_GAP = 4,           /* Media may be missing since the previous played segment. */
   BRAIDCAST_FLAG_UNVERIFIED = 8     /* The publisher's input cannot show every loss, as with plain UDP. */
 };
+
+/* As a `live_delay_ms`: the shortest delay that the link sustains, and at most 4,000. */
+enum { BRAIDCAST_LIVE_DELAY_AUTO = -1 };
 
 typedef struct BraidcastStream {
   const char* name;      /* Empty for the default stream. */

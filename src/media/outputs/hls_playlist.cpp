@@ -16,8 +16,6 @@ constexpr Duration kMinListedTime = 2 * HlsPlaylist::kTargetDuration;
 // However much is that recent, the search for a keyframe covers this much earlier media.
 constexpr Duration kMinSearchedDuration = HlsPlaylist::kMaxListedDuration - 3 * HlsPlaylist::kTargetDuration;
 constexpr std::size_t kMaxGroupCount = 256;
-// Section 4.3.3.1: each duration rounds to at most the target. Only a picture that stands for seconds is longer.
-constexpr Duration kMaxGroupDuration = HlsPlaylist::kTargetDuration + 499ms;
 
 // Decimal and of fixed width, so that a name remains one number.
 std::string format_digest(const std::vector<SharedBytes>& pieces) {
@@ -64,8 +62,9 @@ void HlsPlaylist::append_segment(const PlayerSegment& segment, const GroupPositi
   if (!open_group_) return;
   open_group_->pieces.push_back(segment.media);
   open_group_->size += segment.media->size();
+  // Only a picture that stands for seconds is longer.
   open_group_->duration = std::clamp<Duration>(open_group_->duration + segment.duration, 1ms, kMaxGroupDuration);
-  if (!position.starts_group) close_group();
+  if (position.fills_group) close_group();
 }
 
 void HlsPlaylist::end_stream() {
@@ -118,7 +117,8 @@ bool HlsPlaylist::is_next_segment(const PlayerSegment& segment, const GroupPosit
   if (segment.media->empty()) return position == last_position_ || position == make_break_position(last_position_);
   // The two sides of a split network can give consecutive positions to unrelated media.
   return (!segment.follows_gap || position.follows_break) &&
-         position == advance_group(last_position_, segment.flags.starts_with_keyframe, position.follows_break);
+         position == advance_group(last_position_, segment.flags.starts_with_keyframe, position.follows_break,
+                                   segment.get_length());
 }
 
 void HlsPlaylist::restart_list() {

@@ -21,7 +21,8 @@ PlayerSegment make_first_segment(PlayerSegment segment, const SharedBytes& table
 
 // Both counts must exceed those that an earlier viewer has reached, whichever publisher is active.
 GroupPosition make_first_private_group(const PlayerSegment& segment) {
-  return {segment.number, compute_max_discontinuity_count(segment.group, segment.position), true};
+  return add_group_segment({segment.number, compute_max_discontinuity_count(segment.group, segment.position), true},
+                           segment.get_length());
 }
 
 SharedBytes get_next_media(PlayerQueue& queue) { return queue.wait_for_segment(0s).value_or(PlayerSegment{}).media; }
@@ -34,10 +35,8 @@ bool StreamHub::write_segment(const PlayerSegment& segment) {
   const SharedBytes tables = table_cache_.find_missing_tables(*segment.media);
   append_to_playlist(segment, tables);
 
-  const Duration target_duration =
-      segment.commit ? segment.commit->descriptor.target_duration : kDefaultSegmentDuration;
   if (segment.flags.starts_with_keyframe || segment.follows_break() ||
-      std::ssize(recent_segments_) * target_duration >= kMaxRecentDuration) {
+      std::ssize(recent_segments_) * segment.get_length().target_duration >= kMaxRecentDuration) {
     recent_segments_.clear();
   }
   if (segment.flags.starts_with_keyframe) {
@@ -178,9 +177,9 @@ bool StreamHub::is_closed() const {
 // The viewer numbers the groups itself, so that its skips leave no hole in the playlist.
 void StreamHub::append_to_playlist(const PlayerSegment& segment, const SharedBytes& tables) {
   if (segment.media->empty()) return;
-  group_position_ = group_position_
-                        ? advance_group(*group_position_, segment.flags.starts_with_keyframe, segment.follows_break())
-                        : make_first_private_group(segment);
+  group_position_ = group_position_ ? advance_group(*group_position_, segment.flags.starts_with_keyframe,
+                                                    segment.follows_break(), segment.get_length())
+                                    : make_first_private_group(segment);
   playlist_.append_segment(segment, *group_position_, tables);
 }
 

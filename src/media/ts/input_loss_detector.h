@@ -23,6 +23,8 @@ class InputLossDetector {
   // Above the 350 ms that ffmpeg leaves between audio PES packets.
   static constexpr Duration kMaxHoldDuration = 420ms;
 
+  explicit InputLossDetector(Duration segment_duration = kDefaultSegmentDuration) : planner_(segment_duration) {}
+
   void add_run(PacketRun run);
   // Returns the runs that need not be held at `now`, with kAfterLoss on each that may follow a detected loss.
   std::vector<PacketRun> take_runs(TimePoint now);

@@ -64,7 +64,7 @@ void Segmenter::process_timeouts(TimePoint now) {
 }
 
 TimePoint Segmenter::get_next_timeout() const {
-  return std::min(writer_.get_ingest_time() + kSegmentTimeout, get_hold_deadline());
+  return std::min(writer_.get_ingest_time() + segment_timeout_, get_hold_deadline());
 }
 
 TimePoint Segmenter::get_hold_deadline() const {

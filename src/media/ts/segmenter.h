@@ -1,4 +1,4 @@
-// Cuts MPEG-TS into segments of about 1 s without changing a byte.
+// Cuts MPEG-TS into segments of about a target duration without changing a byte.
 //
 // Packets are passed on frame by frame. Held back are an incomplete frame, and the packets that could begin the next
 // segment: a PAT and what follows it until the next video data. The bytes alone determine the cuts. Only a stalled
@@ -19,16 +19,20 @@ namespace braidcast {
 // is read. It must be non-decreasing.
 class Segmenter {
  public:
-  // From a segment's first byte until it ends after its last complete frame.
-  static constexpr Duration kSegmentTimeout = 1250ms;
+  // A segment ends after its last complete frame once it has been open this much longer than the target duration.
+  static constexpr Duration kMaxOverrun = 250ms;
   // From a frame's first byte until it is passed on although incomplete. A standby has taken over by then.
   static constexpr Duration kFrameTimeout = 2500ms;
   // From the start of a gap until frames are passed on without a keyframe. Viewers skip them, and so report the missing
   // media by its deadlines. A keyframe interval of 2 s gives one gap.
   static constexpr Duration kGapTimeout = 2100ms;
 
-  Segmenter(InputKind kind, const InputEventHandler& handle_event)
-      : kind_(kind), monitor_(handle_event), writer_(kind != InputKind::kFile, handle_event) {}
+  Segmenter(InputKind kind, const InputEventHandler& handle_event, Duration target_duration = kDefaultSegmentDuration)
+      : kind_(kind),
+        segment_timeout_(target_duration + kMaxOverrun),
+        monitor_(handle_event),
+        planner_(target_duration),
+        writer_(kind != InputKind::kFile, handle_event) {}
 
   // `packets` holds whole packets.
   void append_packets(TimePoint now, ByteView packets, Continuity continuity = Continuity::kContinuous,
@@ -69,6 +73,7 @@ class Segmenter {
   [[nodiscard]] TimePoint get_hold_deadline() const;
 
   InputKind kind_;
+  Duration segment_timeout_;
   StreamParser parser_;
   StreamMonitor monitor_;
   CutPlanner planner_;

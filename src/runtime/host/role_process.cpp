@@ -31,6 +31,7 @@ void RoleProcess::handle_common_event(const Event& event) {
   if (const auto* finished = std::get_if<FinishedEvent>(&event)) finish_run(finished->error);
   if (!event_log_) return;
   if (const auto* published = std::get_if<PublishedEvent>(&event)) event_log_->write_published(*published);
+  if (const auto* change = std::get_if<LiveDelayEvent>(&event)) event_log_->write_live_delay(change->live_delay);
   if (const auto* stored = std::get_if<StoredEvent>(&event))
     event_log_->write_stored(stored->segment, stored->stream_name);
   if (const auto* evicted = std::get_if<EvictedEvent>(&event))

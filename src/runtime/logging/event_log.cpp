@@ -89,6 +89,10 @@ void EventLog::write_skipped(SegmentNumber segment, std::string_view reason, Dur
               unix_time);
 }
 
+void EventLog::write_live_delay(Duration live_delay) {
+  write_line("live_delay", fmt::format(R"(,"live_delay_ms":{})", to_whole_milliseconds(live_delay)), read_unix_time());
+}
+
 void EventLog::write_gap(const GapEvent& event, Duration unix_time) {
   const RoundedGap gap = round_gap(event);
   write_event("gap", event.segment,
@@ -112,10 +116,14 @@ bool EventLog::wait_until_written() {
 }
 
 void EventLog::write_event(std::string_view name, SegmentNumber segment, std::string_view fields, Duration unix_time) {
+  write_line(name, fmt::format(R"(,"segment":{}{})", segment, fields), unix_time);
+}
+
+void EventLog::write_line(std::string_view name, std::string_view fields, Duration unix_time) {
   if (std::exchange(needs_line_end_, false)) writer_.queue_record("\n");
-  const std::string line = fmt::format(R"({{"event":"{}","time_ms":{},"segment":{}{}}})"
+  const std::string line = fmt::format(R"({{"event":"{}","time_ms":{}{}}})"
                                        "\n",
-                                       name, to_whole_milliseconds(unix_time), segment, fields);
+                                       name, to_whole_milliseconds(unix_time), fields);
   if (!writer_.queue_record(line) && !std::exchange(has_discarded_events_, true)) {
     log_error("--events {}: {} bytes are waiting to be written; discarding further events", path_, kMaxQueuedSize);
   }

@@ -21,6 +21,7 @@ class EventLog {
                     Duration lateness = {}, bool is_unverified = false);
   void write_skipped(SegmentNumber segment, std::string_view reason, Duration duration,
                      Duration unix_time = read_unix_time(), bool is_estimate = false);
+  void write_live_delay(Duration live_delay);
   void write_gap(const GapEvent& event, Duration unix_time = read_unix_time());
   // The later events are of `stream_name`. It has the number 0 in place of a segment's.
   void write_switched(std::string_view stream_name, Duration unix_time);
@@ -32,6 +33,7 @@ class EventLog {
 
  private:
   // `fields` is empty, or JSON members that each start with a comma.
+  void write_line(std::string_view name, std::string_view fields, Duration unix_time);
   void write_event(std::string_view name, SegmentNumber segment, std::string_view fields,
                    Duration unix_time = read_unix_time());
 

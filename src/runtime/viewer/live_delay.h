@@ -2,8 +2,8 @@
 
 namespace braidcast {
 
-// A segment takes a second to ingest, and leaves the seeders' window after 30.
-inline constexpr int kMinLiveDelayMs = 1100;
+// The shortest segment takes 100 ms to ingest, and leaves the seeders' window after 30.
+inline constexpr int kMinLiveDelayMs = 200;
 inline constexpr int kMaxLiveDelayMs = 25'000;
 
 }  // namespace braidcast

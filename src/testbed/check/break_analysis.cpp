@@ -154,11 +154,11 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
   }
 
   BreakAllowance allowance;
-  const MediaRange vicinity = widen_range(range, kSourceSegmentDuration);
+  const MediaRange vicinity = widen_range(range, source_.get_segment_duration());
   bool has_irregular_timestamps = false;
   for (const EncoderPeriod& period : source_.get_periods()) {
     // A copy that is this late or early is within the period, and a successor needs as long again to rule out a loop.
-    const MediaRange reach{range.start_time - kLateCopyLockDuration, range.end_time + kSourceSegmentDuration};
+    const MediaRange reach{range.start_time - kLateCopyLockDuration, range.end_time + source_.get_segment_duration()};
     has_irregular_timestamps |= period.action != EncoderAction::kStall && overlaps_period(reach, period);
     if (!overlaps_period(vicinity, period)) continue;
     allowance.permits_estimate = unproven_count > 0;

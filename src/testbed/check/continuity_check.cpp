@@ -150,7 +150,7 @@ void ContinuityChecker::check_bounds(const ViewerRecord& viewer, const Boundary&
   const BreakAllowance& allowance = boundary.allowance;
   const MediaTime missing = std::max(boundary.get_missing_duration(), 0ns);
   // All bytes of a frame arrive at once.
-  const MediaTime tolerance = kSourceFrameDuration + timeline_.get_tolerance();
+  const MediaTime tolerance = timeline_.get_config().source.get_frame_duration() + timeline_.get_tolerance();
   const RecordTime time = boundary.next.deadline;
   if (gap.min_duration > missing + allowance.stall_duration + tolerance ||
       gap.max_duration.value_or(kNoRecordTime) < missing - tolerance) {

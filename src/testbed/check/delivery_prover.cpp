@@ -72,8 +72,8 @@ std::string DeliveryProver::find_cut_proof(const ViewerProfile& viewer, std::spa
   const StreamSegment& last = segments[indexes.back()];
   const TimeInterval interval{get_release_time(indexes.front()), last.deadline};
   const Link link = find_best_link(viewer, {segments[indexes.front()].ingest_time, last.deadline});
-  const RecordTime arrival_time =
-      compute_arrival_time(viewer, indexes.back(), last.ingest_time + kSourceSegmentDuration);
+  const RecordTime arrival_time = compute_arrival_time(
+      viewer, indexes.back(), last.ingest_time + timeline_.get_config().source.get_segment_duration());
   if (arrival_time > last.deadline) {
     return fmt::format("the segment that is due at {} ms cannot arrive before {} ms", last.deadline.count(),
                        arrival_time.count());

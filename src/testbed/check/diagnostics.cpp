@@ -95,7 +95,8 @@ void add_spread_time(const RunTimeline& timeline, Report& report) {
     if (!segments[index].is_published() || times.empty()) continue;
     const auto rank = static_cast<std::size_t>(std::ceil(kSpreadQuantile * static_cast<double>(times.size()))) - 1;
     std::ranges::nth_element(times, times.begin() + rank);
-    ++samples[(times[rank] - segments[index].ingest_time - kSourceSegmentDuration).count()];
+    ++samples[(times[rank] - segments[index].ingest_time - timeline.get_config().source.get_segment_duration())
+                  .count()];
   }
   add_percentiles(report, "spread_to_99_percent_of_seeders_ms", samples);
 }
@@ -154,7 +155,8 @@ void add_server_diagnostics(const RunTimeline& timeline, Report& report) {
   std::map<double, std::int64_t> publish_delays;
   for (const StreamSegment& segment : timeline.get_segments()) {
     if (segment.is_published())
-      ++publish_delays[(segment.publish_time - segment.ingest_time - kSourceSegmentDuration).count()];
+      ++publish_delays
+          [(segment.publish_time - segment.ingest_time - timeline.get_config().source.get_segment_duration()).count()];
   }
   add_percentiles(report, "publication_delay_ms", publish_delays);
   const Duration stream_duration = timeline.get_segments().back().ingest_time + 1s;

@@ -32,11 +32,11 @@ MediaCoverage find_media_without_keyframe(const RunRecords& records,
 
 // `deadline` is that of the first byte of `media`. Each segment is taken to have a keyframe unless `without_keyframe`
 // covers it.
-void append_unplayed_segments(const MediaRange& media, RecordTime deadline, const MediaCoverage& without_keyframe,
-                              std::vector<StreamSegment>& segments) {
+void append_unplayed_segments(const MediaRange& media, RecordTime deadline, MediaTime segment_duration,
+                              const MediaCoverage& without_keyframe, std::vector<StreamSegment>& segments) {
   if (media.is_empty()) return;
   const MediaTime duration = media.get_duration();
-  const std::int64_t count = std::max<std::int64_t>(std::chrono::round<std::chrono::seconds>(duration).count(), 1);
+  const std::int64_t count = std::max<std::int64_t>((duration + segment_duration / 2) / segment_duration, 1);
   for (std::int64_t index = 0; index < count; ++index) {
     StreamSegment& segment = segments.emplace_back();
     segment.media = {media.start_time + duration / count * index, media.start_time + duration / count * (index + 1)};
@@ -116,6 +116,7 @@ std::vector<StreamSegment> infer_source_segments(const RunRecords& records,
   std::ranges::stable_sort(ordered_segments, {}, [](const StreamSegment& segment) { return segment.media.start_time; });
   const MediaCoverage without_keyframe = find_media_without_keyframe(records, played_segments);
   std::vector<StreamSegment> segments;
+  const MediaTime segment_duration = records.contents.empty() ? 1s : records.contents.front().target_duration;
   MediaTime end_time{};  // Of `segments`. It starts at the media that was due when the run began.
   RecordTime end_deadline{};
   if (!ordered_segments.empty()) {
@@ -125,8 +126,8 @@ std::vector<StreamSegment> infer_source_segments(const RunRecords& records,
   for (StreamSegment& segment : ordered_segments) {
     if (segment.media.end_time <= end_time) continue;
     const MediaRange gap{end_time, segment.media.start_time};
-    append_unplayed_segments(gap, segment.deadline - round_to_record_time(gap.get_duration()), without_keyframe,
-                             segments);
+    append_unplayed_segments(gap, segment.deadline - round_to_record_time(gap.get_duration()), segment_duration,
+                             without_keyframe, segments);
     end_deadline = segment.deadline + round_to_record_time(segment.media.get_duration());
     segment.media.start_time = std::max(segment.media.start_time, end_time);
     end_time = segment.media.end_time;
@@ -136,7 +137,8 @@ std::vector<StreamSegment> infer_source_segments(const RunRecords& records,
     const RecordTime run_end_time =
         std::ranges::max_element(records.viewers, {}, &ViewerRecord::planned_end_time)->planned_end_time;
     const auto duration = std::chrono::ceil<std::chrono::seconds>(run_end_time - kMaxIngestJitter - end_deadline);
-    append_unplayed_segments({end_time, end_time + duration}, end_deadline, without_keyframe, segments);
+    append_unplayed_segments({end_time, end_time + duration}, end_deadline, segment_duration, without_keyframe,
+                             segments);
   }
   return segments;
 }

@@ -37,6 +37,7 @@ struct MetricSums {
   ViewerMetrics metrics;
   std::map<double, std::int64_t> startup_ms;
   std::map<double, std::int64_t> active_senders;
+  std::map<double, std::int64_t> live_delays_ms;
   std::int64_t withheld_count = 0;      // The skipped segments that the scenario kept from every publisher.
   std::int64_t startup_skip_count = 0;  // Those that were due before their viewer's first play.
   double pause_s = 0;
@@ -78,6 +79,7 @@ struct MetricSums {
     sent_bytes += group_sent_bytes;
     played_bytes += static_cast<double>(totals.played_bytes);
     for (const auto& [sender_count, count] : totals.active_sender_counts) active_senders[sender_count] += count;
+    for (const auto& [delay_ms, count] : totals.live_delay_counts) live_delays_ms[delay_ms] += count;
   }
 
   ViewerMetrics compute_metrics(bool observes_servers) {
@@ -85,6 +87,7 @@ struct MetricSums {
         divide_or_zero(static_cast<double>(metrics.skipped_segments), static_cast<double>(metrics.viewer_segments));
     metrics.startup_ms = compute_percentiles(startup_ms);
     metrics.active_senders = compute_percentiles(active_senders);
+    metrics.live_delay_ms = compute_percentiles(live_delays_ms);
     if (observes_servers) metrics.overhead_ratio = divide_or_zero(sent_bytes - played_bytes, played_bytes);
     metrics.sender_changes_per_viewer_s = divide_or_zero(sender_change_count, playing_seconds);
     metrics.tcp_share_ratio = divide_or_zero(tcp_share_sum, tcp_viewer_count);

@@ -102,7 +102,7 @@ bool is_withheld_from_publishers(const RunTimeline& timeline, const StreamSegmen
 
 std::optional<RecordTime> find_outage_end_time(const RunTimeline& timeline, const StreamSegment& segment,
                                                std::span<const TimeInterval> outages) {
-  const RecordTime ingest_end_time = segment.ingest_time + kSourceSegmentDuration;
+  const RecordTime ingest_end_time = segment.ingest_time + timeline.get_config().source.get_segment_duration();
   RecordTime end_time = segment.ingest_time;
   for (const TimeInterval outage : outages) {
     const RecordTime publishable_time = std::max(end_time, ingest_end_time) + kPublicationAllowance;

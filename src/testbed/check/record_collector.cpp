@@ -81,6 +81,7 @@ PlayedContentRecord& RecordCollector::identify_content(int stream_index, const S
                           .latest_play_time = TrueTime::min(),
                           .previous_epoch_last_segment = segment.commit.descriptor.previous_epoch_last_segment,
                           .media = locate_content(configs_[stream_index].source, segment.commit, media),
+                          .target_duration = segment.commit.descriptor.target_duration,
                           .is_end_of_stream = segment.commit.flags.is_end_of_stream,
                           .stream_index = stream_index});
 }

@@ -50,6 +50,7 @@ void RunRecords::add_records(RunRecords other) {
     totals.offered_bytes += other_totals.offered_bytes;
     for (const auto& [senders, count] : other_totals.active_sender_counts)
       totals.active_sender_counts[senders] += count;
+    for (const auto& [delay_ms, count] : other_totals.live_delay_counts) totals.live_delay_counts[delay_ms] += count;
   }
   violations.add_log(other.violations);
   for (const auto& [segment, media] : other.announced_media) add_announced_media(segment, media);
@@ -82,6 +83,11 @@ std::vector<RunRecords> split_by_stream(RunRecords records, std::size_t stream_c
   }
   streams.front().announced_media = std::move(records.announced_media);
   return streams;
+}
+
+Duration ViewerRecord::find_live_delay(TrueTime ingest_time, Duration default_delay) const {
+  const auto later = std::ranges::upper_bound(live_delays, ingest_time, {}, &LiveDelayRecord::time);
+  return later == live_delays.begin() ? default_delay : std::prev(later)->live_delay;
 }
 
 }  // namespace braidcast

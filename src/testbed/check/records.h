@@ -168,6 +168,12 @@ struct TraceSample {
 inline constexpr RecordTime kTraceInterval{250};
 
 // One viewer, from its join to its end.
+// A LiveDelayEvent.
+struct LiveDelayRecord {
+  TrueTime time{};
+  Duration live_delay{};
+};
+
 struct ViewerRecord {
   ViewerProfile profile;
   RecordTime join_time{};
@@ -181,11 +187,15 @@ struct ViewerRecord {
   std::vector<SegmentRun> played_runs;       // Ascending.
   std::vector<SkipRecord> skips;
   std::vector<GapRecord> gaps;
+  std::vector<LiveDelayRecord> live_delays;
   std::vector<SenderSpan> sender_spans;
   std::vector<TraceSample> trace;  // Only for the first few viewers.
   RecordTime stall_duration{};
   std::int32_t sender_change_count = 0;
   float tcp_share_ratio = 0;  // 0 without TCP flows.
+
+  // The last that it reported before `ingest_time`, or else `default_delay`.
+  [[nodiscard]] Duration find_live_delay(TrueTime ingest_time, Duration default_delay) const;
 };
 
 // Sums over the viewers of one group.
@@ -193,6 +203,7 @@ struct GroupTotals {
   std::int64_t played_bytes = 0;
   std::int64_t offered_bytes = 0;
   std::map<int, std::int64_t> active_sender_counts;  // The number of played segments by the count of active senders.
+  std::map<int, std::int64_t> live_delay_counts;     // The same by their live delay in milliseconds.
 };
 
 // One content that viewers played under one segment number.
@@ -210,6 +221,7 @@ struct PlayedContentRecord {
   // The first occurrence of its bytes, and absent unless they are consecutive bytes of the source. Without a source, by
   // its commit.
   std::optional<MediaRange> media;
+  Duration target_duration = kDefaultSegmentDuration;
   bool is_end_of_stream = false;
   int stream_index = 0;
 };

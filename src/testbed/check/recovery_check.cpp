@@ -13,7 +13,7 @@ namespace {
 constexpr RecordTime kServingGap = 2500ms;
 constexpr RecordTime kRecoveryWindow = 10s;
 constexpr RecordTime kRecoveryIngestLimit = 1s;
-constexpr std::size_t kMaxRecoverySkipCount = 2;
+constexpr RecordTime kMaxRecoverySkipDuration = 2s;
 constexpr double kRequiredLinkHeadroom = 1.25;
 constexpr LinkTime kRateWindow = 250ms;  // A traced link's rate is its lowest mean over this long.
 constexpr double kMaxUtilization = 0.9;
@@ -35,7 +35,8 @@ double compute_peak_utilization(const RunTimeline& timeline, const StreamSegment
   DataSize size;
   for (std::size_t index = begin_index; index < end_index; ++index)
     size.bytes += timeline.get_segments()[index].size_bytes;
-  const DataRate media_rate = size / (kSourceSegmentDuration * static_cast<std::int64_t>(end_index - begin_index));
+  const DataRate media_rate =
+      size / (timeline.get_config().source.get_segment_duration() * static_cast<std::int64_t>(end_index - begin_index));
   return timeline.get_peak_utilization({segment.ingest_time, segment.deadline}) *
          (media_rate / timeline.get_config().media_rate);
 }
@@ -108,9 +109,9 @@ bool RecoveryChecker::check_failure(const ViewerRecord& viewer, const ViewerOutc
   return is_checked;
 }
 
-bool RecoveryChecker::breaks_promise(const FailureOutcome& outcome) {
+bool RecoveryChecker::breaks_promise(const FailureOutcome& outcome) const {
   const std::vector<std::size_t>& skipped = outcome.skipped_indexes;
-  return skipped.size() > kMaxRecoverySkipCount ||
+  return std::ssize(skipped) * timeline_.get_config().source.get_segment_duration() > kMaxRecoverySkipDuration ||
          (!skipped.empty() && std::ranges::binary_search(outcome.required_indexes, skipped.back()));
 }
 

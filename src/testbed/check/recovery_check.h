@@ -54,7 +54,7 @@ class RecoveryChecker {
   // Returns whether the check applied to any segment.
   bool check_failure(const ViewerRecord& viewer, const ViewerOutcome& outcome, const SenderFailure& failure,
                      ViewerTotals& totals);
-  [[nodiscard]] static bool breaks_promise(const FailureOutcome& outcome);
+  [[nodiscard]] bool breaks_promise(const FailureOutcome& outcome) const;
   // Moves to `exempt_skips` the segments that an outage held up until the network could not carry them in time.
   void exempt_backlog(FailureOutcome& outcome, ViewerSegmentSet& exempt_skips);
   [[nodiscard]] std::string find_impossibility(FailureOutcome outcome);

@@ -21,13 +21,14 @@ struct Transfer {
   [[nodiscard]] double compute_end(double start) const { return std::max(start + size, earliest_end); }
 };
 
-Transfer plan_transfer(const TracedLink& link, const ViewerProfile& viewer, const StreamSegment& segment) {
+Transfer plan_transfer(const TracedLink& link, const ViewerProfile& viewer, const StreamSegment& segment,
+                       Duration segment_duration) {
   Transfer transfer{
       .size = static_cast<double>(segment.size_bytes) * kWireSizeRatio / std::max(1.0 - viewer.loss, 1e-6),
       .deadline = link.find_position(segment.deadline - viewer.rtt / 2)};
   for (int step = 0; step <= kIngestStepCount; ++step) {
     const double position =
-        link.find_position(segment.ingest_time + LinkTime{kSourceSegmentDuration} * step / kIngestStepCount);
+        link.find_position(segment.ingest_time + LinkTime{segment_duration} * step / kIngestStepCount);
     transfer.earliest_end =
         std::max(transfer.earliest_end, position + transfer.size * (kIngestStepCount - step) / kIngestStepCount);
   }
@@ -67,13 +68,13 @@ class IdealReceiver {
 }  // namespace
 
 ReferenceSkips count_reference_skips(const TracedLink& link, const ViewerProfile& viewer,
-                                     std::span<const StreamSegment> segments) {
+                                     std::span<const StreamSegment> segments, Duration segment_duration) {
   IdealReceiver ideal;
   int in_order_count = 0;
   double position = -HUGE_VAL;
   bool is_played = true;
   for (const StreamSegment& segment : segments) {
-    const Transfer transfer = plan_transfer(link, viewer, segment);
+    const Transfer transfer = plan_transfer(link, viewer, segment, segment_duration);
     if (segment.media.is_keyframe) ideal.remove_dominated_states(link.find_position(segment.ingest_time));
     ideal.add_segment(segment, transfer);
     const double end = transfer.compute_end(position);
@@ -90,7 +91,8 @@ void add_reference_skips(const RunTimeline& timeline, const ViewerProfile& viewe
   const TracedLink link = timeline.get_config().get_traced_link(viewer.index);
   if (!link.trace || outcome.segment_count == 0) return;
   const ReferenceSkips skips = count_reference_skips(
-      link, viewer, std::span(timeline.get_segments()).subspan(outcome.begin_index, outcome.segment_count));
+      link, viewer, std::span(timeline.get_segments()).subspan(outcome.begin_index, outcome.segment_count),
+      timeline.get_config().source.get_segment_duration());
   const auto add_count = [&](const char* name, std::int64_t count) {
     const std::string& group = timeline.get_config().viewer_groups.at(viewer.group_index).name;
     report.diagnostics[fmt::format("traces/{}/{}", group, name)] += static_cast<double>(count);

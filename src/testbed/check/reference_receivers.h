@@ -15,7 +15,7 @@ struct ReferenceSkips {
 };
 
 [[nodiscard]] ReferenceSkips count_reference_skips(const TracedLink& link, const ViewerProfile& viewer,
-                                                   std::span<const StreamSegment> segments);
+                                                   std::span<const StreamSegment> segments, Duration segment_duration);
 
 // Adds the viewer to the diagnostics "traces/GROUP/...", if its downlink has a trace.
 void add_reference_skips(const RunTimeline& timeline, const ViewerProfile& viewer, const ViewerOutcome& outcome,

@@ -18,7 +18,7 @@ std::string RestorationProver::find_proof(TimeInterval deficit) const {
     DataSize size;
     // The possible holders of a segment include those of the newer ones.
     for (const StreamSegment* segment : segments) {
-      if (segment->ingest_time + kSourceSegmentDuration > start_time) continue;
+      if (segment->ingest_time + timeline_.get_config().source.get_segment_duration() > start_time) continue;
       const std::optional<DataSize> capacity = compute_source_capacity(*segment, start_time, deficit);
       if (!capacity) break;
       size.bytes += segment->size_bytes;
@@ -41,8 +41,10 @@ std::vector<const StreamSegment*> RestorationProver::list_restorable_segments(Ti
     for (const HoldingRecord& holding : seeders[index].holdings) {
       if (!spans_deficit({holding.start_time, holding.end_time})) continue;
       const StreamSegment* segment = timeline_.find_numbered_segment(holding.segment);
-      if (segment != nullptr && spans_deficit({segment->publish_time, segment->ingest_time + kSourceSegmentDuration +
-                                                                          kPromisedWindowDuration})) {
+      if (segment != nullptr &&
+          spans_deficit({segment->publish_time, segment->ingest_time +
+                                                    timeline_.get_config().source.get_segment_duration() +
+                                                    kPromisedWindowDuration})) {
         segments[segment->source_index] = segment;
       }
     }

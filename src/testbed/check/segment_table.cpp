@@ -18,7 +18,7 @@ std::vector<StreamSegment> list_numbered_segments(const CheckConfig& config, con
   std::vector<StreamSegment> segments;
   for (const PublisherRecord& publisher : records.publishers) {
     // A segment of which no byte left the publisher gets the latest position that it can have had.
-    MediaTime next_start_time = kSourceSegmentDuration * config.source.get_segment_count();
+    MediaTime next_start_time = config.source.get_segment_duration() * config.source.get_segment_count();
     for (auto record = publisher.segments.rbegin(); record != publisher.segments.rend(); ++record) {
       StreamSegment& segment = segments.emplace_back(StreamSegment{*record});
       segment.publisher_index = publisher.index;
@@ -27,7 +27,8 @@ std::vector<StreamSegment> list_numbered_segments(const CheckConfig& config, con
                                  std::prev(record)->segment == record->segment + 1 &&
                                  !segments.rbegin()[1].media.is_empty();
       if (segment.media.is_empty() && !segment.is_published()) {
-        segment.media = {next_start_time - (has_successor ? kSourceSegmentDuration : 0s), next_start_time};
+        segment.media = {next_start_time - (has_successor ? config.source.get_segment_duration() : 0s),
+                         next_start_time};
       }
       if (!segment.media.is_empty()) next_start_time = segment.media.start_time;
       set_times(config, segment);
@@ -45,8 +46,10 @@ std::vector<StreamSegment> list_source_segments(const CheckConfig& config,
   std::vector<MediaRange> published_media;
   for (const StreamSegment& numbered : numbered_segments) {
     if (numbered.is_published()) published_media.push_back(numbered.media);
-    const std::int64_t end_index = std::min(numbered.media.end_time / kSourceSegmentDuration, std::ssize(segments));
-    for (auto index = std::max(numbered.media.start_time, 0ns) / kSourceSegmentDuration; index < end_index; ++index) {
+    const std::int64_t end_index =
+        std::min(numbered.media.end_time / config.source.get_segment_duration(), std::ssize(segments));
+    for (auto index = std::max(numbered.media.start_time, 0ns) / config.source.get_segment_duration();
+         index < end_index; ++index) {
       StreamSegment& segment = segments[index];
       const RecordTime publish_time = std::min(segment.publish_time, numbered.publish_time);
       if (numbered.is_published() || !segment.is_published()) segment = numbered;
@@ -56,8 +59,8 @@ std::vector<StreamSegment> list_source_segments(const CheckConfig& config,
   const MediaCoverage coverage(std::move(published_media));
   for (int index = 0; index < std::ssize(segments); ++index) {
     StreamSegment& segment = segments[index];
-    const MediaRange media{kSourceSegmentDuration * index, kSourceSegmentDuration * (index + 1), 0,
-                           config.source.has_keyframe(index)};
+    const MediaRange media{config.source.get_segment_duration() * index,
+                           config.source.get_segment_duration() * (index + 1), 0, config.source.has_keyframe(index)};
     if (segment.is_published() && !coverage.find_first_gap(media).is_empty()) segment = {};
     segment.media = media;
     segment.size_bytes = config.source.get_segment_size(index);

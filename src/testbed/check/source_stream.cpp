@@ -28,17 +28,17 @@ SourceStream::SourceStream(std::span<const std::int64_t> segment_sizes, const Se
     : settings_(settings) {
   for (const std::int64_t size : segment_sizes) offsets_.push_back(offsets_.back() + size);
   for (const EncoderPeriod& period : settings.periods) {
-    const auto first_index = static_cast<int>(period.start_time / kSourceSegmentDuration);
+    const auto first_index = static_cast<int>(period.start_time / get_segment_duration());
     if (period.loop_duration == 0s || first_index >= get_segment_count()) continue;
-    const auto end_index = std::min<std::int64_t>(period.get_end_time() / kSourceSegmentDuration, get_segment_count());
+    const auto end_index = std::min<std::int64_t>(period.get_end_time() / get_segment_duration(), get_segment_count());
     loops_.push_back({offsets_[first_index], offsets_[end_index],
-                      get_segment_size(first_index) * period.loop_duration / kSourceSegmentDuration});
+                      get_segment_size(first_index) * period.loop_duration / get_segment_duration()});
   }
 }
 
 bool SourceStream::has_keyframe(int index) const {
   return index % settings_.segments_per_keyframe == 0 ||
-         find_period(EncoderAction::kRestart, kSourceSegmentDuration * index - 1us) != nullptr;
+         find_period(EncoderAction::kRestart, get_segment_duration() * index - 1us) != nullptr;
 }
 
 const EncoderPeriod* SourceStream::find_period(EncoderAction action, Duration time) const {
@@ -57,7 +57,7 @@ Duration SourceStream::sum_stalls(Duration time) const {
 }
 
 MediaTime SourceStream::get_end_time() const {
-  return kSourceSegmentDuration * get_segment_count() + std::max(get_encoder_phase(get_encoder(1)), 0us);
+  return get_segment_duration() * get_segment_count() + std::max(get_encoder_phase(get_encoder(1)), 0us);
 }
 
 Duration SourceStream::compute_arrival_time(int publisher, MediaTime time) const {
@@ -142,9 +142,9 @@ int SourceStream::find_segment(std::int64_t offset) const {
 
 MediaTime SourceStream::compute_time(SourcePosition position) const {
   const int index = find_segment(position.offset);
-  constexpr MediaTime kDuration = kSourceSegmentDuration;
-  return get_encoder_phase(position.encoder) + kDuration * index +
-         kDuration * (position.offset - offsets_[index]) / get_segment_size(index);
+  const MediaTime duration = get_segment_duration();
+  return get_encoder_phase(position.encoder) + duration * index +
+         duration * (position.offset - offsets_[index]) / get_segment_size(index);
 }
 
 }  // namespace braidcast

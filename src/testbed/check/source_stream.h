@@ -11,10 +11,12 @@
 
 namespace braidcast {
 
-inline constexpr std::chrono::duration<std::int32_t, std::milli> kSourceSegmentDuration = 1s;
+using SourceDuration = std::chrono::duration<std::int32_t, std::milli>;
 
-inline constexpr int kSourceFramesPerSegment = 50;
-inline constexpr Duration kSourceFrameDuration = kSourceSegmentDuration / kSourceFramesPerSegment;
+// A segment has whole frames. Requires a divisor of 1 s of at least 100 ms.
+constexpr Duration compute_frame_duration(SourceDuration segment_duration) {
+  return segment_duration % 20ms == 0ms ? 20ms : 25ms;
+}
 
 enum class EncoderAction : std::uint8_t {
   kLoop,     // The bytes and the timestamps repeat.
@@ -45,7 +47,7 @@ struct SourcePosition {
   std::int64_t offset = 0;
 };
 
-// Segment i of an encoder starts i seconds after its first, and its bytes follow evenly.
+// Segment i of an encoder starts i segment durations after its first, and its bytes follow evenly.
 class SourceStream {
  public:
   // Fewer bytes may hold no whole word.
@@ -60,12 +62,16 @@ class SourceStream {
     std::vector<EncoderPeriod> periods;  // Of every encoder, by start time.
     bool is_file = false;                // It waits for its publisher, so its bytes have no arrival time.
     FeedTransport transport = FeedTransport::kSrt;
+    SourceDuration segment_duration = 1s;
   };
 
   SourceStream() = default;
   SourceStream(std::span<const std::int64_t> segment_sizes, const Settings& settings);
 
   [[nodiscard]] int get_segment_count() const { return static_cast<int>(offsets_.size()) - 1; }
+  [[nodiscard]] SourceDuration get_segment_duration() const { return settings_.segment_duration; }
+  [[nodiscard]] Duration get_frame_duration() const { return compute_frame_duration(get_segment_duration()); }
+  [[nodiscard]] std::int64_t get_frames_per_segment() const { return get_segment_duration() / get_frame_duration(); }
   // Accepts the segment count too.
   [[nodiscard]] std::int64_t get_segment_offset(int index) const { return offsets_[index]; }
   [[nodiscard]] std::int64_t get_segment_size(int index) const { return offsets_[index + 1] - offsets_[index]; }

@@ -200,15 +200,17 @@ int check_deadlines(const RunTimeline& timeline, const ViewerRecord& viewer, con
       unknown_count += !is_reported;
       continue;
     }
-    const RecordTime limit = compute_report_limit(timeline, viewer, std::max(segment->deadline, learn_time));
+    const Duration max_delay = timeline.get_config().live_delay;
+    const RecordTime deadline =
+        segment->deadline - to_record_time(max_delay - viewer.find_live_delay(segment->ingest_time, max_delay));
+    const RecordTime limit = compute_report_limit(timeline, viewer, std::max(deadline, learn_time));
     if ((is_reported ? report->report_time : viewer.end_time) <= limit) continue;
     violations.add_violation(
         Promise::kDeadline, segment->deadline,
         is_reported
             ? fmt::format(
                   "viewer {} reported segment {} as skipped {} ms after its deadline; it could know of it at {} ms",
-                  viewer.profile.index, segment->segment, (report->report_time - segment->deadline).count(),
-                  learn_time.count())
+                  viewer.profile.index, segment->segment, (report->report_time - deadline).count(), learn_time.count())
             : fmt::format(
                   "viewer {} neither played segment {} nor reported it as skipped; it could know of it at {} ms",
                   viewer.profile.index, segment->segment, learn_time.count()));

@@ -132,6 +132,10 @@ void ViewerRecorder::record_event(TrueTime time, const Event& event) {
         {skipped->segment, to_record_time(time), skipped->reason, skipped->duration, get_last_played_segment()});
   } else if (const auto* gap = std::get_if<GapEvent>(&event)) {
     record_.gaps.push_back({gap->segment, gap->min_duration, gap->max_duration, get_last_played_segment()});
+  } else if (const auto* delay = std::get_if<LiveDelayEvent>(&event)) {
+    record_.live_delays.push_back({time, delay->live_delay});
+    // The player catches up with a shorter delay, and so has less to spare when the delay grows again.
+    player_delay_ = std::min(player_delay_, ingest_delay_ + delay->live_delay);
   } else if (const auto* change = std::get_if<SenderEvent>(&event)) {
     active_sender_seconds_ += active_sender_count_ * to_seconds(time - last_sender_change_time_);
     last_sender_change_time_ = time;
@@ -176,11 +180,13 @@ void ViewerRecorder::record_play(TrueTime time, const Segment& segment) {
   content.latest_play_time = std::max(content.latest_play_time, time);
   // check_promises compares `latest_play_time` with the source's own ingest time, in case the commit's is wrong.
   const Duration delay = time - (segment.commit.descriptor.ingest_time - config_.stream_clock_origin);
-  if (config_.observes_servers && delay > config_.live_delay + config_.clock_tolerance) {
+  const Duration live_delay =
+      record_.find_live_delay(config_.observes_servers ? time - delay : time, config_.live_delay);
+  if (config_.observes_servers && delay > live_delay + config_.clock_tolerance) {
     ++content.late_play_count;
     violations.add_violation(Promise::kLiveEdge, record_time,
                              fmt::format("viewer {} played segment {} {:.1f} ms after its deadline",
-                                         record_.profile.index, number, to_milliseconds(delay - config_.live_delay)));
+                                         record_.profile.index, number, to_milliseconds(delay - live_delay)));
   }
 
   if (number <= get_last_played_segment()) {
@@ -194,10 +200,13 @@ void ViewerRecorder::record_play(TrueTime time, const Segment& segment) {
   record_.first_play_time = std::min(record_.first_play_time, record_time);
   totals_.played_bytes += segment.commit.media_size;
   ++totals_.active_sender_counts[active_sender_count_];
+  const Duration latest_delay = record_.find_live_delay(time, config_.live_delay);
+  ++totals_.live_delay_counts[static_cast<int>(latest_delay / 1ms)];
+  ingest_delay_ = time - delay - (content.media ? std::chrono::floor<Duration>(content.media->start_time) : 0s);
 
   // In a loop, the bytes do not tell their media time.
   if (content.media && !content.media->is_empty() && !config_.source.overlaps_loop(*content.media))
-    record_stall(time, *content.media, record_.profile.releases_early ? config_.live_delay - delay : kPlayerBuffer);
+    record_stall(time, *content.media, record_.profile.releases_early ? latest_delay - delay : kPlayerBuffer);
 }
 
 // A player's clock runs in media time, so a later ingest time or deadline does not spare it a stall.

@@ -60,6 +60,7 @@ class ViewerRecorder {
   std::optional<MediaRange> preroll_media_;  // Of the last preroll segment, if a player can decode it.
   std::optional<std::uint64_t> played_encoder_;
   Duration player_delay_{};  // From media time to presentation, in a player with a 200 ms buffer.
+  Duration ingest_delay_{};  // From media time to the signed ingest time, of the last played segment.
   Duration stall_duration_{};
   int active_sender_count_ = 0;
   int added_sender_count_ = 0;

@@ -75,15 +75,16 @@ BRAIDCAST_SERIALIZE(SegmentRun, first, count)
 BRAIDCAST_SERIALIZE(KnownSegment, segment, learn_time)
 BRAIDCAST_SERIALIZE(SkipRecord, segment, report_time, reason, duration, previous_played_segment)
 BRAIDCAST_SERIALIZE(GapRecord, segment, min_duration, max_duration, previous_played_segment)
+BRAIDCAST_SERIALIZE(LiveDelayRecord, time, live_delay)
 BRAIDCAST_SERIALIZE(SenderSpan, sender, first_time, last_time, reassign_time, packet_count)
 BRAIDCAST_SERIALIZE(TraceSample, start_time, sender, packet_count)
 BRAIDCAST_SERIALIZE(ViewerRecord, profile, join_time, end_time, planned_end_time, first_play_time, first_preroll_time,
-                    continues_preroll, last_send_time, known_segments, played_runs, skips, gaps, sender_spans, trace,
-                    stall_duration, sender_change_count, tcp_share_ratio)
-BRAIDCAST_SERIALIZE(GroupTotals, played_bytes, offered_bytes, active_sender_counts)
+                    continues_preroll, last_send_time, known_segments, played_runs, skips, gaps, live_delays,
+                    sender_spans, trace, stall_duration, sender_change_count, tcp_share_ratio)
+BRAIDCAST_SERIALIZE(GroupTotals, played_bytes, offered_bytes, active_sender_counts, live_delay_counts)
 BRAIDCAST_SERIALIZE(PlayedContentRecord, segment, epoch, media_sha256, earliest_play_time, latest_play_time, play_count,
-                    late_play_count, previous_epoch_last_segment, estimated_deadline, media, is_end_of_stream,
-                    stream_index)
+                    late_play_count, previous_epoch_last_segment, estimated_deadline, media, target_duration,
+                    is_end_of_stream, stream_index)
 BRAIDCAST_SERIALIZE(FaultRecord, start_time, end_time, role, index, effect, link_rate, loss, process_state,
                     corrupt_ratio, rtt, site_index, stream_index)
 BRAIDCAST_SERIALIZE(TimeInterval, start_time, end_time)

@@ -148,6 +148,7 @@ class LabViewer : public ViewerSocket, private RecordedNode {
         .live_delay = world.get_live_delay(),
         .policy = parse_fetch_policy(world.get_scenario().viewers[world.get_node(command.node).group_index].policy),
         .signature_cache = &context.get_signature_cache()};
+    config.adapts_live_delay = world.get_scenario().stream.adapts_live_delay;
     config.releases_early = world.get_scenario().viewers[world.get_node(command.node).group_index].releases_early;
     for (const NodeIndex seeder : command.bootstrap_seeders) {
       config.bootstrap_seeders.push_back(context.get_layout().get_server_endpoint(seeder));

@@ -42,6 +42,7 @@ Json convert_metrics(const ViewerMetrics& metrics, bool observes_servers) {
             {"startup_ms", convert_percentiles(metrics.startup_ms)},
             {"sender_changes_per_viewer_s", metrics.sender_changes_per_viewer_s},
             {"active_senders", convert_percentiles(metrics.active_senders)},
+            {"live_delay_ms", convert_percentiles(metrics.live_delay_ms)},
             {"stall_ms", convert_number(metrics.stall_ms)}};
   if (observes_servers) {
     json["overhead_ratio"] = metrics.overhead_ratio.value_or(0);

@@ -27,6 +27,7 @@ struct ViewerMetrics {
   std::optional<double> overhead_ratio;
   double sender_changes_per_viewer_s = 0;
   Percentiles active_senders;
+  Percentiles live_delay_ms;  // Of the played segments.
   double stall_ms = 0;
   double tcp_share_ratio = 0;
   std::int64_t recovery_checked_count = 0;

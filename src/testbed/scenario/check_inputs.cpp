@@ -38,36 +38,41 @@ int get_role_index(const World& world, NodeIndex node) {
 }
 
 // The cuts of a loop must not tell its iterations apart, and each of its frames must be large enough to be located.
-void equalize_loop_sizes(const EncoderPeriod& period, std::vector<std::int64_t>& sizes) {
-  const std::int64_t first_index = period.start_time / kSourceSegmentDuration;
-  const std::int64_t end_index = std::min(period.get_end_time() / kSourceSegmentDuration, std::ssize(sizes));
+void equalize_loop_sizes(const EncoderPeriod& period, SourceDuration segment_duration,
+                         std::vector<std::int64_t>& sizes) {
+  const std::int64_t frame_count = segment_duration / compute_frame_duration(segment_duration);
+  const std::int64_t first_index = period.start_time / segment_duration;
+  const std::int64_t end_index = std::min(period.get_end_time() / segment_duration, std::ssize(sizes));
   if (period.loop_duration == 0s || first_index >= end_index) return;
-  const std::int64_t frame_size = std::max(sizes[first_index] / kSourceFramesPerSegment, SourceStream::kMinSegmentSize);
-  std::fill(sizes.begin() + first_index, sizes.begin() + end_index, frame_size * kSourceFramesPerSegment);
+  const std::int64_t frame_size = std::max(sizes[first_index] / frame_count, SourceStream::kMinSegmentSize);
+  std::fill(sizes.begin() + first_index, sizes.begin() + end_index, frame_size * frame_count);
 }
 
 SourceStream make_source_stream(const World& world, int stream_index) {
   const StreamPlan& plan = world.get_streams()[stream_index];
   const StreamSettings& stream = plan.stream;
-  std::vector<std::int64_t> sizes(std::chrono::ceil<std::chrono::seconds>(world.compute_duration(plan)).count());
+  const SourceDuration segment_duration{stream.segment_duration_ms};
+  std::vector<std::int64_t> sizes(std::chrono::ceil<std::chrono::seconds>(world.compute_duration(plan)) /
+                                  segment_duration);
   for (std::size_t index = 0; index < sizes.size(); ++index) {
     Random random(world.derive_seed(RandomPurpose::kStream, index, stream_index));
     const double factor = random.draw_between(1 - stream.size_variation, 1 + stream.size_variation) *
                           (index < stream.size_factors.size() ? stream.size_factors[index] : 1);
     sizes[index] = std::max(SourceStream::kMinSegmentSize,
-                            (DataRate::from_kbps(stream.bitrate_kbps * factor) * kSourceSegmentDuration).bytes);
+                            (DataRate::from_kbps(stream.bitrate_kbps * factor) * segment_duration).bytes);
   }
-  for (const EncoderPeriod& period : stream.encoder_periods) equalize_loop_sizes(period, sizes);
+  for (const EncoderPeriod& period : stream.encoder_periods) equalize_loop_sizes(period, segment_duration, sizes);
   const Duration offset = world.draw_standby_offset(stream_index);
   const Duration start_time = from_seconds(plan.start_s);
   return {sizes,
-          {.segments_per_keyframe = stream.keyframe_interval_s,
+          {.segments_per_keyframe = static_cast<int>(stream.keyframe_interval_s * 1s / segment_duration),
            .has_independent_encoders = plan.publisher.has_independent_encoders,
            .feed_delays = {start_time + std::max(-offset, 0us), start_time + std::max(offset, 0us)},
            .queue_duration = from_seconds(plan.publisher.input_queue_s),
            .periods = stream.encoder_periods,
            .is_file = stream.is_file,
-           .transport = plan.publisher.transport}};
+           .transport = plan.publisher.transport,
+           .segment_duration = segment_duration}};
 }
 
 }  // namespace

@@ -13,10 +13,10 @@ bool changes_content(const EncoderPeriod& period) {
   return period.action != EncoderAction::kStall && period.action != EncoderAction::kRestart;
 }
 
-Duration read_whole_frames(TableReader& reader, std::string_view key, Duration minimum) {
+Duration read_whole_frames(TableReader& reader, std::string_view key, Duration minimum, Duration frame_duration) {
   double seconds = 0;
   reader.read_value(key, {to_seconds(minimum), kMaxScenarioDurationSeconds}, seconds);
-  return kSourceFrameDuration * std::llround(seconds / to_seconds(kSourceFrameDuration));
+  return frame_duration * std::llround(seconds / to_seconds(frame_duration));
 }
 
 Duration read_whole_seconds(TableReader& reader, std::string_view key, Duration minimum) {
@@ -25,21 +25,21 @@ Duration read_whole_seconds(TableReader& reader, std::string_view key, Duration 
   return std::chrono::seconds{seconds};
 }
 
-EncoderPeriod read_period(TableReader& reader) {
+EncoderPeriod read_period(TableReader& reader, Duration frame_duration) {
   EncoderPeriod period{static_cast<EncoderAction>(reader.read_choice("action", kActionNames))};
   if (changes_content(period)) {
     period.start_time = read_whole_seconds(reader, "at_s", 0s);
     period.duration = read_whole_seconds(reader, "duration_s", 1s);
   } else {
-    period.start_time = read_whole_frames(reader, "at_s", 0s);
-    period.duration = read_whole_frames(reader, "duration_s", kSourceFrameDuration);
+    period.start_time = read_whole_frames(reader, "at_s", 0s, frame_duration);
+    period.duration = read_whole_frames(reader, "duration_s", frame_duration, frame_duration);
   }
   if (period.action == EncoderAction::kRestart) {
     period.duration = std::chrono::ceil<std::chrono::seconds>(period.get_end_time()) - period.start_time;
   }
-  if (period.action == EncoderAction::kFiller) period.loop_duration = kSourceFrameDuration;
+  if (period.action == EncoderAction::kFiller) period.loop_duration = frame_duration;
   if (period.action == EncoderAction::kLoop) {
-    period.loop_duration = read_whole_frames(reader, "period_s", kSourceFrameDuration);
+    period.loop_duration = read_whole_frames(reader, "period_s", frame_duration, frame_duration);
   }
   reader.reject_unknown_keys();
   reader.require_keys({"action", "at_s", "duration_s"});
@@ -49,11 +49,12 @@ EncoderPeriod read_period(TableReader& reader) {
 
 }  // namespace
 
-std::vector<EncoderPeriod> read_encoder_periods(TableReader& reader, bool is_file) {
+std::vector<EncoderPeriod> read_encoder_periods(TableReader& reader, const StreamSettings& stream) {
   std::vector<EncoderPeriod> periods;
   for (TableReader& period_reader : reader.read_table_array("encoder")) {
-    const EncoderPeriod period = read_period(period_reader);
-    if (is_file && !changes_content(period))
+    const EncoderPeriod period =
+        read_period(period_reader, compute_frame_duration(SourceDuration{stream.segment_duration_ms}));
+    if (stream.is_file && !changes_content(period))
       period_reader.reject_value("action", "live input for a stall or a restart");
     const auto conflicts_with_period = [&](const EncoderPeriod& other) {
       return changes_content(period) && changes_content(other) && period.start_time < other.get_end_time() &&

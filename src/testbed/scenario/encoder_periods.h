@@ -5,6 +5,6 @@
 namespace braidcast {
 
 // Reads the `[[encoder]]` tables of `reader`, and returns them by start time. Throws UserError.
-std::vector<EncoderPeriod> read_encoder_periods(TableReader& reader, bool is_file);
+std::vector<EncoderPeriod> read_encoder_periods(TableReader& reader, const StreamSettings& stream);
 
 }  // namespace braidcast

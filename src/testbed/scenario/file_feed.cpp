@@ -7,7 +7,7 @@
 namespace braidcast {
 
 void FileFeed::deliver_input(Duration now, bool is_lost, TimePoint node_time, Publisher& publisher) {
-  poll_time_ = std::max(poll_time_, now - kSourceFrameDuration / 2) + kSourceFrameDuration;
+  poll_time_ = std::max(poll_time_, now - source_.get_frame_duration() / 2) + source_.get_frame_duration();
   for (bool is_frame_due = true; !is_lost;) {
     const ReadRequest request = publisher.get_read_request(node_time);
     if (request.seek_offset) {
@@ -25,8 +25,8 @@ void FileFeed::deliver_input(Duration now, bool is_lost, TimePoint node_time, Pu
 void FileFeed::deliver_frame(TimePoint node_time, Publisher& publisher) {
   const std::int64_t remaining_size = source_.count_remaining_bytes({0, offset_});
   const MediaRange remainder = source_.compute_range({0, offset_}, remaining_size);
-  const std::int64_t frame_count =
-      std::max<std::int64_t>((remainder.get_duration() + kSourceFrameDuration / 2) / kSourceFrameDuration, 1);
+  const std::int64_t frame_count = std::max<std::int64_t>(
+      (remainder.get_duration() + source_.get_frame_duration() / 2) / source_.get_frame_duration(), 1);
   const std::int64_t size = (remaining_size + frame_count - 1) / frame_count;
   log_.add_input({0, offset_}, size, offset_ == segment_offset_);
   publisher.append_media(node_time, node_time, source_.generate_media({0, offset_}, size));

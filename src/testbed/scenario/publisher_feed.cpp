@@ -8,8 +8,8 @@
 namespace braidcast {
 namespace {
 
-// From the first byte of a segment whose input has stopped until the segmenter ends it, in whole frames.
-constexpr Duration kSegmentTimeout = 1260ms;
+// How long after its due end the segmenter ends a segment whose input has stopped.
+constexpr Duration kMaxOverrun = 260ms;
 constexpr Duration kMaxSchedulingDelay = 500ms;
 constexpr Duration kMaxUnreportedSilence = 1s;
 
@@ -53,7 +53,7 @@ void pass_input(const FeedInput& input, Duration now, TimePoint node_time, Publi
 
 PublisherFeed::PublisherFeed(const SourceStream& source, const Settings& settings)
     : source_(source), settings_(settings), timely_read_time_(std::max(settings.start_time, get_frame_time())) {
-  while (get_frame_time() < timely_read_time_) frame_index_ += kSourceFramesPerSegment;
+  while (get_frame_time() < timely_read_time_) frame_index_ += source_.get_frames_per_segment();
 }
 
 Duration PublisherFeed::get_frame_time() const {
@@ -61,7 +61,7 @@ Duration PublisherFeed::get_frame_time() const {
 }
 
 std::optional<Duration> PublisherFeed::get_next_time() const {
-  if (frame_index_ > std::int64_t{source_.get_segment_count()} * kSourceFramesPerSegment) return std::nullopt;
+  if (frame_index_ > std::int64_t{source_.get_segment_count()} * source_.get_frames_per_segment()) return std::nullopt;
   return std::min(get_frame_time(), segment_ ? segment_->timeout_time : Duration::max());
 }
 
@@ -76,8 +76,8 @@ FeedInput PublisherFeed::read_input(Duration now, bool is_lost) {
   const Duration time = get_frame_time();
   if (segment_ && segment_->timeout_time < time) return {segment_->timeout_time, finish_segment()};
   const Duration media_time = get_media_time();
-  const auto segment_index = static_cast<int>(frame_index_ / kSourceFramesPerSegment);
-  const std::int64_t frame = frame_index_++ % kSourceFramesPerSegment;
+  const auto segment_index = static_cast<int>(frame_index_ / source_.get_frames_per_segment());
+  const std::int64_t frame = frame_index_++ % source_.get_frames_per_segment();
   const bool is_end = segment_index == source_.get_segment_count();
   if (now - time <= (settings_.has_exact_timers ? 0s : kMaxSchedulingDelay)) timely_read_time_ = time;
 
@@ -91,7 +91,7 @@ FeedInput PublisherFeed::read_input(Duration now, bool is_lost) {
   }
   if (!is_receiving_) return input;
   const bool is_oversized = std::cmp_greater(source_.get_segment_size(segment_index), kMaxSegmentSize);
-  if (segment_ && is_oversized && frame == kSourceFramesPerSegment / 2) input.segment_end = finish_segment();
+  if (segment_ && is_oversized && frame == source_.get_frames_per_segment() / 2) input.segment_end = finish_segment();
 
   const bool starts_segment = !segment_;
   if (starts_segment) {
@@ -99,19 +99,20 @@ FeedInput PublisherFeed::read_input(Duration now, bool is_lost) {
     const Duration stall_duration = source_.sum_stalls(media_time) - source_.sum_stalls(media_time - 1us);
     if (media_end_time_ && stall_duration > kMaxUnreportedSilence) input.stall_duration = stall_duration;
     segment_ = {media_time,
-                time + kSegmentTimeout,
+                time + source_.get_segment_duration() + kMaxOverrun,
                 {.starts_with_keyframe = frame == 0 && source_.has_keyframe(segment_index),
                  .is_discontinuity = input.gap_duration > 0s || starts_iteration(source_, media_time)}};
   }
   // Rounds up, so that the first frame has a byte.
   const auto get_offset = [&](std::int64_t index) {
     return source_.get_segment_offset(segment_index) +
-           (source_.get_segment_size(segment_index) * index + kSourceFramesPerSegment - 1) / kSourceFramesPerSegment;
+           (source_.get_segment_size(segment_index) * index + source_.get_frames_per_segment() - 1) /
+               source_.get_frames_per_segment();
   };
   input.position = {source_.get_encoder(settings_.publisher_index), get_offset(frame)};
   input.media = source_.generate_media(input.position, get_offset(frame + 1) - get_offset(frame));
   log_.add_input(input.position, std::ssize(input.media), starts_segment);
-  media_end_time_ = media_time + kSourceFrameDuration;
+  media_end_time_ = media_time + source_.get_frame_duration();
   return input;
 }
 

@@ -68,7 +68,7 @@ class PublisherFeed final : public ScenarioInput {
   };
 
   // Of the next frame: its time in the encoder's media, and its arrival.
-  [[nodiscard]] Duration get_media_time() const { return kSourceFrameDuration * frame_index_; }
+  [[nodiscard]] Duration get_media_time() const { return source_.get_frame_duration() * frame_index_; }
   [[nodiscard]] Duration get_frame_time() const;
   FeedInput::SegmentEnd finish_segment();
 

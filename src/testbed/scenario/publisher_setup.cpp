@@ -28,6 +28,7 @@ PublisherConfig make_publisher_config(const World& world, NodeIndex node, const 
                          .upload_cap = profile.upload_cap,
                          .is_standby = profile.group_index > 0,
                          .live_delay = world.get_live_delay(),
+                         .segment_duration = source.get_segment_duration(),
                          .is_input_finite = source.is_file()};
   if (source.is_file()) {
     config.file = {.fingerprint = 1,

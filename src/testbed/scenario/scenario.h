@@ -21,6 +21,8 @@ struct StreamSettings {
   double bitrate_kbps = 4000;
   double size_variation = 0;
   double live_delay_ms = 4000;
+  bool adapts_live_delay = false;
+  int segment_duration_ms = 1000;
   int keyframe_interval_s = 1;
   bool is_file = false;
   std::vector<double> size_factors;            // Of the first segments, by index. Only tests set it.

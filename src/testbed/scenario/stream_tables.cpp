@@ -23,6 +23,8 @@ void read_media_keys(TableReader& reader, StreamSettings& stream) {
   reader.read_value("bitrate_kbps", {1, max_bitrate_kbps}, stream.bitrate_kbps);
   if (stream.bitrate_kbps > max_bitrate_kbps)
     reader.reject_value("size_variation", fmt::format("a bitrate_kbps of at most {} beside it", max_bitrate_kbps));
+  reader.read_value("segment_duration_ms", {100, 1000}, stream.segment_duration_ms);
+  if (1000 % stream.segment_duration_ms != 0) reader.reject_value("segment_duration_ms", "a divisor of 1000");
   reader.read_value("keyframe_interval_s", {1, 10}, stream.keyframe_interval_s);
 }
 
@@ -95,11 +97,14 @@ void read_site(TableReader& reader, std::string_view key, TargetRoles& targets, 
 void read_streams(TableReader& reader, TargetRoles& targets, Scenario& scenario) {
   if (auto stream = reader.read_table("stream")) {
     read_media_keys(*stream, scenario.stream);
-    stream->read_value("live_delay_ms", {1000, 30'000}, scenario.stream.live_delay_ms);
+    const toml::node* live_delay = stream->find_value("live_delay_ms");
+    scenario.stream.adapts_live_delay = live_delay != nullptr && live_delay->value<std::string>() == "auto";
+    if (!scenario.stream.adapts_live_delay)
+      stream->read_value("live_delay_ms", {200, 30'000}, scenario.stream.live_delay_ms);
     scenario.stream.is_file = stream->read_choice("input", kInputNames) == 1;
     stream->reject_unknown_keys();
   }
-  scenario.stream.encoder_periods = read_encoder_periods(reader, scenario.stream.is_file);
+  scenario.stream.encoder_periods = read_encoder_periods(reader, scenario.stream);
   if (auto publisher = reader.read_table("publisher")) {
     StreamSource source{scenario.stream};
     read_publisher_keys(*publisher, targets, source);

@@ -51,6 +51,9 @@ struct EventFormatter {
                                     ? Json(std::chrono::ceil<std::chrono::milliseconds>(*event.max_duration).count())
                                     : Json()}};
   }
+  Json operator()(const LiveDelayEvent& event) const {
+    return {{"event", "live_delay"}, {"live_delay_ms", event.live_delay / 1ms}};
+  }
   Json operator()(const StreamListEvent& event) const {
     return {{"event", "stream_list"}, {"stream_count", event.streams.size()}, {"error", event.error}};
   }

@@ -24,6 +24,7 @@ std::unique_ptr<Node> ViewerHost::start_node(const Secret& entropy) {
                       .policy = parse_fetch_policy(context.world.get_scenario().viewers[profile.group_index].policy),
                       .signature_cache = &context.signature_cache};
   config.has_sessions = context.world.get_scenario().viewers[profile.group_index].transport != ViewerTransport::kNative;
+  config.adapts_live_delay = context.world.get_scenario().stream.adapts_live_delay;
   config.releases_early = context.world.get_scenario().viewers[profile.group_index].releases_early;
   config.bootstrap_seeders = make_simulated_endpoints(context.faults.draw_bootstrap_seeders(get_index()));
   return wrap_node(

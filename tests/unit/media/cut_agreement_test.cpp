@@ -42,9 +42,10 @@ std::vector<PacketRun> generate_feed(const KeyframePattern& pattern, Random& ran
 }
 
 // Reads `feed` in pieces of random size, each up to `max_jitter` late.
-std::vector<RecordedSegment> cut_feed(const std::vector<PacketRun>& feed, Duration max_jitter, Random& random) {
+std::vector<RecordedSegment> cut_feed(const std::vector<PacketRun>& feed, Duration max_jitter, Random& random,
+                                      Duration target_duration = 1s) {
   SegmentRecorder recorder;
-  Segmenter segmenter(InputKind::kNetwork, recorder.make_handler());
+  Segmenter segmenter(InputKind::kNetwork, recorder.make_handler(), target_duration);
   for (const PacketRun& run : feed) {
     Continuity continuity = run.continuity;
     for (ByteView rest = run.packets; !rest.empty();) {
@@ -82,7 +83,7 @@ TEST_P(CutAgreementTest, HoldsAtAnyTimingAndReturnsAfterALateJoinOrALoss) {
     Duration total_duration{};
     for (const RecordedSegment& segment : expected) {
       EXPECT_LT(std::chrono::abs(segment.ingest_time - TimePoint{total_duration}), 1100us);
-      EXPECT_LE(segment.duration, CutPlanner::kMaxDuration + 1ms);
+      EXPECT_LE(segment.duration, CutPlanner().get_max_duration() + 1ms);
       total_duration += segment.duration;
     }
     EXPECT_GT(total_duration / std::ssize(expected), 500ms);
@@ -104,6 +105,21 @@ TEST_P(CutAgreementTest, HoldsAtAnyTimingAndReturnsAfterALateJoinOrALoss) {
     if (is_outage && random.draw_bernoulli(0.5)) lossy_feed[index].continuity = Continuity::kBroken;
     expect_same_ending(cut_feed(lossy_feed, 140ms, random), expected,
                        lossy_feed[index].ingest_time + GetParam().agreement_delay);
+  }
+}
+
+TEST_P(CutAgreementTest, ShortSegmentsKeepTheirTargetAndAgreeAfterALateJoin) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE("seed=" + std::to_string(seed));
+    Random random(seed);
+    const Duration target_duration = random.draw_between(Duration{100ms}, Duration{600ms});
+    const std::vector<PacketRun> feed = generate_feed(GetParam(), random);
+    const std::vector<RecordedSegment> expected = cut_feed(feed, 0ms, random, target_duration);
+    for (const RecordedSegment& segment : expected) EXPECT_LE(segment.duration, target_duration * 11 / 10 + 1ms);
+    EXPECT_GT(kStreamDuration / std::ssize(expected), target_duration / 2);
+    const auto index = static_cast<std::ptrdiff_t>(1 + random.draw_index(feed.size() / 4));
+    expect_same_ending(cut_feed({feed.begin() + index, feed.end()}, 140ms, random, target_duration), expected,
+                       feed[index].ingest_time + GetParam().agreement_delay);
   }
 }
 

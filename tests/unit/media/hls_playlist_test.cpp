@@ -19,7 +19,8 @@ class HlsPlaylistTest : public testing::Test {
   void publish_segment(char letter, Duration duration = 1s) {
     segment = make_segment({++content}, {letter != '-', letter == 'D'});
     segment.duration = duration;
-    position = advance_group(position, letter != '-', letter == 'D');
+    segment.commit = commit;
+    position = advance_group(position, letter != '-', letter == 'D', segment.get_length());
     playlist.append_segment(segment, position, nullptr);
   }
 
@@ -30,6 +31,7 @@ class HlsPlaylistTest : public testing::Test {
   HlsPlaylist playlist;
   PlayerSegment segment;
   GroupPosition position;
+  std::optional<Commit> commit;
   std::uint8_t content = 0;
 };
 
@@ -40,14 +42,27 @@ TEST_F(HlsPlaylistTest, ListsNothingUntilItHasOverThreeTargetDurations) {
   EXPECT_THAT(playlist.format_playlist(), Optional(HasSubstr("MEDIA-SEQUENCE:1\n")));
 }
 
+TEST_F(HlsPlaylistTest, JoinsShortSegmentsToWholeGroupsOfPicturesOfUpToTheTargetDuration) {
+  commit = Commit{.descriptor = {.target_duration = 250ms}};
+  for (int count = 0; count < 6; ++count) {
+    for (const char letter : std::string_view("K-------")) publish_segment(letter, 240ms);
+    publish_segment('-', 80ms);
+  }
+  EXPECT_THAT(playlist.format_playlist(),
+              Optional(testing::ContainsRegex("hls/5.ts\n[^\n]*\n#EXTINF:2.000,\nhls/6.ts\n$")));
+  EXPECT_EQ(playlist.find_media_segment("/hls/5.ts").size(), 9U);
+  for (int count = 0; count < 20; ++count) publish_segment('-', 240ms);
+  EXPECT_THAT(playlist.format_playlist(), Optional(HasSubstr("#EXTINF:2.400,\nhls/7.ts")));
+}
+
 TEST_F(HlsPlaylistTest, DatesEachMediaSegmentByTheBroadcastTimeOfItsFirstByte) {
-  Commit commit{.descriptor = {.ingest_time = StreamTime{1'800'000'000s + 257ms}}, .ingest_delay = 250ms};
+  commit = Commit{.descriptor = {.ingest_time = StreamTime{1'800'000'000s + 257ms}}, .ingest_delay = 250ms};
   for (const char letter : std::string_view("K-D")) {
     segment = make_segment({++content}, {letter != '-', letter == 'D'});
     segment.commit = commit;
     position = advance_group(position, letter != '-', letter == 'D');
     playlist.append_segment(segment, position, nullptr);
-    commit.descriptor.ingest_time += 1500ms;
+    commit->descriptor.ingest_time += 1500ms;
   }
   playlist.end_stream();
   EXPECT_THAT(playlist.format_playlist(),

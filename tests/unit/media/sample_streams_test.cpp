@@ -73,7 +73,7 @@ TEST_P(SampleStreamTest, IsCutAtItsKeyframesInRealTimeWithoutChange) {
   for (const RecordedSegment& segment : recorder.segments) {
     ASSERT_FALSE(segment.media.empty());
     EXPECT_EQ(segment.flags.is_end_of_stream, &segment == &recorder.segments.back());
-    EXPECT_LE(segment.end_time - segment.ingest_time, Segmenter::kSegmentTimeout);
+    EXPECT_LE(segment.end_time - segment.ingest_time, 1s + Segmenter::kMaxOverrun);
     if (segment.flags.starts_with_keyframe && sample.name != "audio_only") {
       EXPECT_LT(TsPacket(segment.media.data()).get_pid(), kFirstElementaryPid) << "expected a table first";
     }

@@ -74,7 +74,7 @@ TEST_F(SegmenterTest, FlushesAStalledSegmentAndContinues) {
   send_packets(400ms, builder.build_tables());
   advance_time(5s);
   ASSERT_EQ(recorder.format_flags(), "K");
-  EXPECT_EQ(recorder.segments[0].end_time, TimePoint{Segmenter::kSegmentTimeout});
+  EXPECT_EQ(recorder.segments[0].end_time, TimePoint{1s + Segmenter::kMaxOverrun});
   EXPECT_EQ(recorder.segments[0].media, input);
   EXPECT_EQ(segmenter.get_next_timeout(), kNever);
   send_frames(5s, 25, 25);
@@ -99,7 +99,7 @@ TEST_F(SegmenterTest, AddsCutsBetweenFramesWhenTheEncoderIsSlowAndMovesNone) {
   for (std::size_t index = 0; index < recorder.segments.size(); ++index) {
     const RecordedSegment& segment = recorder.segments[index];
     EXPECT_EQ(segment.duration, index % 2 == 0 ? 520ms : 480ms);
-    EXPECT_LE(segment.end_time - segment.ingest_time, Segmenter::kSegmentTimeout);
+    EXPECT_LE(segment.end_time - segment.ingest_time, 1s + Segmenter::kMaxOverrun);
   }
 }
 
@@ -175,7 +175,7 @@ TEST_F(SegmenterTest, KeepsEveryByteAndItsLimitsOnDamagedInput) {
   sent_runs.clear();  // On plain UDP, this damage is evidence of losses.
   finish_stream();
   for (const RecordedSegment& segment : recorder.segments) {
-    ASSERT_LE(segment.end_time - segment.ingest_time, Segmenter::kSegmentTimeout);
+    ASSERT_LE(segment.end_time - segment.ingest_time, 1s + Segmenter::kMaxOverrun);
   }
 }
 

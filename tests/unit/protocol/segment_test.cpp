@@ -101,18 +101,28 @@ TEST(RecordTest, SignatureCoversEveryField) {
     }
   };
 
-  check_mutations(
-      sample::seal_segment({}).commit,
-      {+[](Commit& commit) { ++commit.descriptor.segment; }, +[](Commit& commit) { ++commit.descriptor.epoch; },
-       +[](Commit& commit) { ++commit.descriptor.previous_epoch_last_segment; },
-       +[](Commit& commit) { commit.descriptor.ingest_time += 1us; }, +[](Commit& commit) { ++commit.ingest_duration; },
-       +[](Commit& commit) { ++commit.commit_delay; }, +[](Commit& commit) { ++commit.media_size; },
-       +[](Commit& commit) { ++commit.end_timestamp; }, +[](Commit& commit) { ++commit.digest; },
-       +[](Commit& commit) { ++commit.previous_digest; }, +[](Commit& commit) { ++commit.group.number; },
-       +[](Commit& commit) { commit.group.follows_full_group ^= true; }, +[](Commit& commit) { ++commit.duration; },
-       +[](Commit& commit) { ++commit.descriptor.position; }, +[](Commit& commit) { ++commit.descriptor.timeline; },
-       +[](Commit& commit) { commit.flags = {}; }, +[](Commit& commit) { commit.flags.is_discontinuity = true; },
-       +[](Commit& commit) { commit.flags.is_end_of_stream = true; }, +[](Commit& commit) { ++commit.signature[0]; }});
+  check_mutations(sample::seal_segment({}).commit,
+                  {+[](Commit& commit) { ++commit.descriptor.segment; },
+                   +[](Commit& commit) { ++commit.descriptor.epoch; },
+                   +[](Commit& commit) { ++commit.descriptor.previous_epoch_last_segment; },
+                   +[](Commit& commit) { commit.descriptor.ingest_time += 1us; },
+                   +[](Commit& commit) { ++commit.ingest_duration; },
+                   +[](Commit& commit) { ++commit.commit_delay; },
+                   +[](Commit& commit) { ++commit.media_size; },
+                   +[](Commit& commit) { ++commit.end_timestamp; },
+                   +[](Commit& commit) { ++commit.digest; },
+                   +[](Commit& commit) { ++commit.previous_digest; },
+                   +[](Commit& commit) { ++commit.group.number; },
+                   +[](Commit& commit) { commit.group.fills_group ^= true; },
+                   +[](Commit& commit) { ++commit.group.segment_count; },
+                   +[](Commit& commit) { ++commit.group.previous_segment_count; },
+                   +[](Commit& commit) { ++commit.duration; },
+                   +[](Commit& commit) { ++commit.descriptor.position; },
+                   +[](Commit& commit) { ++commit.descriptor.timeline; },
+                   +[](Commit& commit) { commit.flags = {}; },
+                   +[](Commit& commit) { commit.flags.is_discontinuity = true; },
+                   +[](Commit& commit) { commit.flags.is_end_of_stream = true; },
+                   +[](Commit& commit) { ++commit.signature[0]; }});
 
   MemberRecord record{Endpoint::from_ipv4(0x7F000001, 7000), DataRate::from_mbps(400), StreamTime{5s}};
   sign_record(record, signer);

@@ -99,7 +99,7 @@ ReferenceSkips count_skips(std::string_view trace, int keyframe_interval = 1) {
     segment.publish_time = segment.ingest_time = index * 1s;
     segment.deadline = segment.ingest_time + 4s;
   }
-  return count_reference_skips(make_link(trace), {}, segments);
+  return count_reference_skips(make_link(trace), {}, segments, 1s);
 }
 
 TEST(ReferenceReceiverTest, SkipOnlyWhatTheLinkCannotCarry) {

@@ -64,7 +64,8 @@ TEST_F(PlayoutTest, ViewerThatJoinsInAnEncoderStallHasNotWaitedForTheStream) {
   before_stall.ingest_time -= 4s;
   SegmentDescriptor after_stall = describe_segment(3, kOldEpoch + 3);
   after_stall.ingest_time += 2s;
-  StartSelector selector(4s, fetcher);
+  static const DeadlineSchedule kSchedule(4s);
+  StartSelector selector(kSchedule, fetcher);
   selector.add_welcome(now, {.newest_commit = seal_segment(before_stall).commit});
   EXPECT_FALSE(selector.find_awaited_origin(now, before_stall));
   EXPECT_FALSE(selector.find_awaited_origin(now + 6s, after_stall));

@@ -14,7 +14,8 @@ class StartSelectorTest : public PlayoutTest {
 
   // A seeder whose newest commit is `initial` answers at `time`, and the viewer then receives `next`.
   StartSelector make_selector(const Commit& initial, Duration time, const Commit& next) {
-    StartSelector selector(4s, fetcher);
+    static const DeadlineSchedule kSchedule(4s);
+    StartSelector selector(kSchedule, fetcher);
     selector.add_welcome(kStartTime + time, {.clock = {kOldEpoch, StreamTime{(kStartTime + time).time_since_epoch()}},
                                              .newest_commit = initial});
     selector.add_commit(initial);

@@ -1,0 +1,116 @@
+// Segments of under 1 s, and the automatic live delay.
+#include <fmt/core.h>
+
+#include "sim/support/broken_node_fixture.h"
+
+namespace braidcast {
+namespace {
+
+std::string make_scenario(std::string_view stream_keys, std::string_view viewer_keys, std::string_view faults = "",
+                          int duration_s = 30) {
+  return fmt::format(R"(duration_s = {}
+      stream = {{bitrate_kbps = 2000, size_variation = 0.3, keyframe_interval_s = 2, {}}}
+      publisher = {{standby = true}}
+      seeders = [{{name = "edge", count = 8, upload_cap_mbps = 100}}]
+      viewers = [{{name = "broken", count = 5, join_s = [0, 4], downlink_mbps = 50, {}}}]
+      faults = [{}])",
+                     duration_s, stream_keys, viewer_keys, faults);
+}
+
+constexpr std::string_view kSeederKills =
+    R"({at_s = 9.1, action = "kill", target = "edge", select = "busiest", duration_s = 4, repeat_every_s = 6.07})";
+constexpr std::string_view kAutomaticStream = R"(segment_duration_ms = 250, live_delay_ms = "auto")";
+
+void expect_flawless_playback(const Report& report) {
+  EXPECT_TRUE(report.has_passed());
+  EXPECT_GT(report.total.viewer_segments, 400);
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
+TEST(ShortDelayTest, ShortestSegmentsSurviveSeederKillsAtADelayOf400Milliseconds) {
+  const Report report =
+      simulate_scenario(make_scenario("segment_duration_ms = 100, live_delay_ms = 400", "rtt_ms = 30", kSeederKills))
+          .report;
+  expect_flawless_playback(report);
+  EXPECT_GT(report.total.viewer_segments, 5 * 230);
+  EXPECT_GT(report.total.recovery_checked_count, 0);
+}
+
+TEST(ShortDelayTest, TakeoverAtTheDefaultDelayLosesNoShortSegment) {
+  for (const int duration_ms : {100, 250, 500}) {
+    SCOPED_TRACE(duration_ms);
+    const Report report = simulate_scenario(make_scenario(fmt::format("segment_duration_ms = {}", duration_ms),
+                                                          "rtt_ms = 60, loss_percent = 2",
+                                                          R"({at_s = 12.33, action = "kill", target = "publisher"})"))
+                              .report;
+    EXPECT_TRUE(report.has_passed());
+    EXPECT_EQ(report.total.skipped_segments, 0);
+  }
+}
+
+TEST(ShortDelayTest, AutomaticDelayFollowsEachLinkThroughSeederKills) {
+  for (const auto& [link, max_delay_ms] :
+       {std::pair("rtt_ms = 30", 650), std::pair("rtt_ms = 100, loss_percent = 5", 1350),
+        std::pair("rtt_ms = 300, loss_percent = 10", 2350)}) {
+    SCOPED_TRACE(link);
+    const Report report = simulate_scenario(make_scenario(kAutomaticStream, link, kSeederKills, 70)).report;
+    expect_flawless_playback(report);
+    EXPECT_LE(report.total.live_delay_ms.p50, max_delay_ms);
+    EXPECT_LT(report.total.stall_ms, 5 * 70);
+  }
+}
+
+TEST(ShortDelayTest, AutomaticDelayGrowsWithTheRoundTripAndShrinksSlowly) {
+  const SimulationResult result = simulate_scenario(make_scenario(
+      kAutomaticStream, "rtt_ms = 30",
+      R"({at_s = 30, action = "set_link", target = "broken", count = "all", rtt_ms = 200, duration_s = 15})", 100));
+  EXPECT_TRUE(result.report.has_passed());
+  const auto changes = result.find_events<LiveDelayEvent>(result.world.get_viewers().begin);
+  const auto get_delay = [&](TrueTime time) {
+    return std::prev(std::ranges::find_if(changes, [&](const auto& change) { return change.first > time; }))
+        ->second.live_delay;
+  };
+  EXPECT_GT(get_delay(45s), get_delay(30s) + 300ms);
+  EXPECT_LT(changes.back().second.live_delay, get_delay(45s) - 300ms);
+  for (std::size_t index = 1; index < changes.size(); ++index) {
+    const auto& [time, change] = changes[index];
+    EXPECT_LE(changes[index - 1].second.live_delay - change.live_delay, (time - changes[index - 1].first) / 50);
+  }
+}
+
+TEST(ShortDelayTest, AutomaticDelayLearnsToOutlastRecurringOutagesAndStopsAtFourSeconds) {
+  for (const int outage_s : {1, 5}) {
+    SCOPED_TRACE(outage_s);
+    const SimulationResult result = simulate_scenario(make_scenario(
+        kAutomaticStream, "rtt_ms = 30",
+        fmt::format(
+            R"({{at_s = 10.1, action = "partition", target = "broken", count = "all", duration_s = {}, repeat_every_s = 10}})",
+            outage_s),
+        70));
+    EXPECT_TRUE(result.report.has_passed());
+    const NodeIndex viewer = result.world.get_viewers().begin;
+    Duration max_delay{};
+    for (const auto& [time, change] : result.find_events<LiveDelayEvent>(viewer))
+      max_delay = std::max(max_delay, change.live_delay);
+    const auto skips = result.find_events<SkippedEvent>(viewer);
+    ASSERT_FALSE(skips.empty());
+    if (outage_s == 1) {
+      EXPECT_LT(skips.back().first, 30s);
+      EXPECT_LT(max_delay, 3s);
+    } else {
+      EXPECT_EQ(max_delay, 4s);
+    }
+  }
+}
+
+TEST(ShortDelayTest, CheckerHoldsAViewerToTheDelayThatItHasReported) {
+  const std::string scenario = make_scenario(kAutomaticStream, "rtt_ms = 30");
+  const auto report_half = [](LiveDelayEvent event) {
+    return std::vector<Event>{LiveDelayEvent{event.live_delay / 2}};
+  };
+  EXPECT_EQ(find_violated_promises(wrap_group<EventRewriter<LiveDelayEvent>>("broken", report_half), scenario),
+            "live_edge");
+}
+
+}  // namespace
+}  // namespace braidcast
