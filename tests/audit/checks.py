@@ -12,7 +12,7 @@ import math
 from capture import HEADER_SIZE, MEDIA, MEDIA_PACKET_SIZE, decode_request
 from deadline_check import check_deadline
 from media import find_media_event, list_played_segments, locate_publications
-from media_checks import MEDIA_CHECKS
+from media_checks import MEDIA_CHECKS, STARTUP_TIMEOUT_S
 from record import EVENT_RESOLUTION_S
 from streams import check_switches, list_stream_records
 
@@ -181,10 +181,15 @@ def check_recovery(record):
                    and datagram.first_byte == MEDIA for datagram in record.datagrams[first_index:end_index]):
             continue
         played_segments = list_played_segments(record, viewer)
+        first_deadline = failure.start
+        if failure.start < viewer.start:
+            # After a switch, the viewer owes the new stream from its first played segment or the startup timeout.
+            first_deadline = min([viewer.start + STARTUP_TIMEOUT_S, *(
+                record.feed_times[0] + played.start_s + viewer.live_delay_s for played in played_segments[:1])])
         missed_times = [
             event["ingest_time"] - failure.start for event in publications.values()
             if (find_media_event(record, played_segments, event, event["ingest_time"]) or {}).get("event") != "played"
-            and failure.start <= event["ingest_time"] + viewer.live_delay_s <= min(failure.start + 10, record.end)
+            and first_deadline <= event["ingest_time"] + viewer.live_delay_s <= min(failure.start + 10, record.end)
             and not any(gap.is_exempt and gap.includes(viewer.name, event["ingest_time"])
                         for gap in record.permitted_gaps)]
         is_valid = len(missed_times) <= 2 and all(time <= 1 for time in missed_times)

@@ -236,6 +236,8 @@ class Deployment:
         log_path = pathlib.Path(f"{self.get_process(name).path_prefix}.log")
         while not re.search(r'"state":"(?!connecting|no_seeder)', log_path.read_text()):
             time.sleep(MONITOR_INTERVAL_S)
+        # The viewer joins with the page's first event, not with the browser's launch.
+        self.get_process(name).run.start = int(re.search(r'"time_ms":(\d+)', log_path.read_text())[1]) / 1000
         # Chromium resets the nice value that it inherits, so other work on the machine would starve it.
         os.setpriority(os.PRIO_PGRP, self.get_process(name).popen.pid, os.getpriority(os.PRIO_PROCESS, 0))
 

@@ -391,6 +391,12 @@ def delay_switch(record):
     get_browser(record).get_events("switched")[0]["time"] -= 2
 
 
+@register_mutation("recovery", "browser_switches")
+def skip_after_failure_and_switch(record):
+    for viewer in record.get_runs("watch"):
+        remove_plays(viewer, lambda event: 6 < event["time"] - record.sender_failures[0].start < 7.2)
+
+
 @register_mutation("upload_cap", "websocket_overload")
 def omit_tcp_overhead_from_cap(record):
     record.datagrams = [datagram._replace(ip_size=datagram.ip_size * (1.2 if datagram.is_tcp else 1))
