@@ -7,8 +7,11 @@ file(RELATIVE_PATH prefix_from_pkgconfig /${CMAKE_INSTALL_LIBDIR}/pkgconfig /)
 configure_file(braidcast.pc.in braidcast.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/braidcast.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
-# install_units(COMMAND KEY_OPTION KEY_FILE [RELOADED_FILE]) installs a service and its template for further instances.
+# install_units(COMMAND KEY_OPTION KEY_FILE [RELOADED_FILE...]) installs a service and its template for further instances.
 function(install_units command key_option key_file)
+  if(command STREQUAL seed)
+    set(capabilities CAP_NET_BIND_SERVICE)  # For WebSocket viewers on port 443.
+  endif()
   foreach(suffix "" @)
     set(name braidcast-${command})
     set(config_directory /etc/braidcast)
@@ -20,7 +23,10 @@ function(install_units command key_option key_file)
     endif()
     set(config_path %d/${command}.toml)
     if(ARGN)
-      set(reloaded_file ${ARGN})
+      set(reloaded_file ${ARGV3})
+      list(TRANSFORM ARGN REPLACE ".+" "(test ! -e \\0 || cp -T --remove-destination --no-preserve=mode \\0 %t/${name}/\\0)"
+           OUTPUT_VARIABLE copy_commands)
+      list(JOIN copy_commands " && " copy_commands)
       file(READ reload_settings.in reload_settings)
       string(CONFIGURE "${reload_settings}" reload_settings @ONLY)
       string(REPLACE %d/${reloaded_file} %t/${name}/${reloaded_file} config_path ${config_path})
@@ -33,7 +39,7 @@ endfunction()
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS reload_settings.in)
 install_units(publish --key publisher.key)
-install_units(seed --key seeder.key seed.toml)
+install_units(seed --key seeder.key seed.toml tls.crt tls.key)
 install_units(watch --token-file viewer.token cdn.secret)
 
 install(DIRECTORY ../issuers DESTINATION ${data_directory} REGEX "__pycache__|tsconfig" EXCLUDE)

@@ -4,6 +4,7 @@ import os
 import re
 import shlex
 import shutil
+import stat
 import subprocess
 import tomllib
 
@@ -11,6 +12,7 @@ import pytest
 
 from processes import BRAIDCAST, allocate_address
 from streams import assert_same_bytes
+from test_websocket import create_certificate
 
 
 def run_checked(*arguments, **options):
@@ -102,6 +104,18 @@ def test_systemd_accepts_the_units_and_instances_share_no_path_or_user(prefix):
         assert all(("%i" in value) == ("@" in path.name) for value in private_values)
         path.write_text(text.replace("ExecStart=braidcast", f"ExecStart={prefix}/bin/braidcast"))
     assert "braidcast" not in run_checked("systemd-analyze", "verify", "--man=no", *paths, stderr=subprocess.STDOUT)
+
+
+def test_seeder_unit_binds_port_443_and_renews_a_private_tls_key(deployment, prefix):
+    service = Service(deployment, prefix, "seed", {"listen": allocate_address()})
+    assert service.list_values("AmbientCapabilities") == ["CAP_NET_BIND_SERVICE"]
+    assert service.list_values("CapabilityBoundingSet") == ["CAP_NET_BIND_SERVICE"]
+    service.process.wait_for_log("listening")
+    for path in create_certificate(service.config_directory):
+        path.chmod(0o600)
+        service.reload_config({})
+        copy_path = service.config_directory / "braidcast-seed" / path.name
+        assert copy_path.read_bytes() == path.read_bytes() and copy_path.stat().st_mode & stat.S_IROTH
 
 
 def test_library_contains_no_server_code():
