@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "protocol/wire.h"
@@ -16,8 +17,13 @@ bool is_valid_url(const WebSocketUrl& url) {
          (is_name || parse_ip_address(url.host));
 }
 
+char to_lower_case(char character) {
+  return character >= 'A' && character <= 'Z' ? static_cast<char>(character - 'A' + 'a') : character;
+}
+
+// `prefix` is in lower case, and matches either case.
 bool remove_prefix(std::string_view& text, std::string_view prefix) {
-  if (!text.starts_with(prefix)) return false;
+  if (!std::ranges::equal(text.substr(0, prefix.size()), prefix, {}, to_lower_case)) return false;
   text.remove_prefix(prefix.size());
   return true;
 }
@@ -36,9 +42,7 @@ std::optional<WebSocketUrl> parse_websocket_url(std::string_view text) {
   url.host = text.substr(0, text.find(has_brackets ? ']' : ':'));
   text.remove_prefix(url.host.size());
   if (has_brackets && (!remove_prefix(text, "]") || url.host.find(':') == std::string::npos)) return std::nullopt;
-  for (char& character : url.host) {
-    if (character >= 'A' && character <= 'Z') character += 'a' - 'A';
-  }
+  std::ranges::transform(url.host, url.host.begin(), to_lower_case);
   url.port = url.has_tls ? 443 : 80;
   if (!text.empty()) {
     if (!remove_prefix(text, ":")) return std::nullopt;

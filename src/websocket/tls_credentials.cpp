@@ -57,7 +57,12 @@ ServerCertificate load_server_certificate(const std::string& certificate_path, c
   const TlsCredentials credentials = make_credentials();
   SSL_CTX* context = credentials.get();
   // The default would ask the terminal for the password of an encrypted key.
-  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
+  bool needs_password = false;
+  SSL_CTX_set_default_passwd_cb_userdata(context, &needs_password);
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void* flag) {
+    *static_cast<bool*>(flag) = true;
+    return -1;
+  });
   if (SSL_CTX_use_certificate_chain_file(context, certificate_path.c_str()) != 1) {
     throw UserError("--tls-certificate {}: {}; expected a PEM file with the certificate and then its intermediates",
                     certificate_path, take_openssl_error());
@@ -65,9 +70,15 @@ ServerCertificate load_server_certificate(const std::string& certificate_path, c
   X509* certificate = SSL_CTX_get0_certificate(context);
   if (SSL_CTX_use_PrivateKey_file(context, key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
       X509_check_private_key(certificate, SSL_CTX_get0_privatekey(context)) != 1) {
-    throw UserError("--tls-key {}: {}; expected a PEM file with the unencrypted key of {}", key_path,
-                    take_openssl_error(), certificate_path);
+    const std::string reason = take_openssl_error();
+    if (needs_password) {
+      throw UserError("--tls-key {0} is encrypted; expected a key without a password, as from `openssl pkey -in {0}`",
+                      key_path);
+    }
+    throw UserError("--tls-key {}: {}; expected a PEM file with the key of {}", key_path, reason, certificate_path);
   }
+  SSL_CTX_set_default_passwd_cb(context, nullptr);
+  SSL_CTX_set_default_passwd_cb_userdata(context, nullptr);
   if (X509_check_host(certificate, host.data(), host.size(), X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr) != 1 &&
       X509_check_ip_asc(certificate, host.c_str(), 0) != 1) {
     throw UserError("--tls-certificate {}: no subject alternative name covers --websocket-host {}", certificate_path,

@@ -1,10 +1,15 @@
 """`seed --websocket-listen`, with the native viewer and with Python's TLS as an independent client."""
+import contextlib
 import json
 import os
+import pathlib
+import re
 import signal
 import socket
 import ssl
 import subprocess
+import threading
+import time
 
 import pytest
 
@@ -140,3 +145,64 @@ def test_second_seeder_cannot_share_the_tcp_port(deployment, tmp_path):
     second = start_seeder(deployment, certificate, "--threads", 2, port=first.port)
     assert second.wait(30) != 0
     assert "Address already in use" in second.read_log()
+
+
+def forward_bytes(source, destination, read_interval_s=0):
+    with source, destination, contextlib.suppress(OSError):
+        while data := source.recv(2048 if read_interval_s else 65536):
+            destination.sendall(data)
+            time.sleep(read_interval_s)
+
+
+def run_throttling_proxy(listener, seeder_port):
+    """Reads 20 kB/s for the clients from other addresses than 127.0.0.1, and forwards all of their requests."""
+    with contextlib.suppress(OSError):
+        while True:
+            client, (address, _) = listener.accept()
+            upstream, is_slow = socket.socket(), address != "127.0.0.1"
+            if is_slow:
+                upstream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            upstream.connect(("127.0.0.1", seeder_port))
+            for arguments in (client, upstream), (upstream, client, 0.1 * is_slow):
+                threading.Thread(target=forward_bytes, args=arguments, daemon=True).start()
+
+
+def list_send_queue_sizes(port):
+    rows = [line.split() for line in pathlib.Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return [int(row[4].split(":")[0], 16) for row in rows if row[1].endswith(f":{port:04X}")]
+
+
+def read_memory_size(process):
+    return 1024 * int(re.search(r"RssAnon:\s*(\d+)", pathlib.Path(f"/proc/{process.pid}/status").read_text())[1])
+
+
+def test_slow_and_idle_clients_cost_bounded_memory_and_delay_nobody(deployment, sample_path, tmp_path):
+    certificate, slow_count, idle_count = create_certificate(tmp_path), 20, 200
+    environment = os.environ | {"SSL_CERT_FILE": str(certificate[0])}
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(4)]
+        hosts = [f"localhost:{listener.getsockname()[1]}" for listener in listeners]
+        seeders = [start_seeder(deployment, certificate, host=host) for host in hosts]
+        for listener, seeder in zip(listeners, seeders):
+            open_websocket(seeder, certificate).close()
+            threading.Thread(target=run_throttling_proxy, args=(listener, seeder.port), daemon=True).start()
+        urls, seeder = ",".join(f"wss://{host}" for host in hosts), seeders[0]
+        viewer = deployment.start_viewer("--websocket-urls", urls, env=environment)
+        initial_size = read_memory_size(seeder)
+        deployment.start_process("load", [
+            BRAIDCAST, "load", "--token-file", deployment.token_path, "--websocket-urls", urls, "--viewers", slow_count,
+            "--first-address", "127.0.0.2", "--duration-s", 600, "--report", tmp_path / "report.json"], env=environment)
+        deployment.start_publisher(sample_path)
+        for _ in range(idle_count):
+            stack.enter_context(open_websocket(seeder, certificate))
+        queue_sizes, memory_sizes = [], []
+        while viewer.poll() is None:
+            queue_sizes += list_send_queue_sizes(seeder.port)
+            memory_sizes.append(read_memory_size(seeder))
+            time.sleep(0.1)
+        assert fetch_metrics(seeder.metrics_address)["braidcast_seeder_websocket_blocked_bursts_total"] > 0
+
+    assert viewer.wait() == 0
+    assert_same_bytes(viewer.output_path, sample_path)
+    assert 8_000 < max(queue_sizes) < 100_000  # One burst beyond the limit of unsent bytes.
+    assert max(memory_sizes) - initial_size < 2 * sample_path.stat().st_size + 20_000 * (slow_count + idle_count)

@@ -1,0 +1,57 @@
+#include "websocket/websocket_stream.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "support/websocket_pair.h"
+
+namespace braidcast {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST(WebSocketStreamTest, CarriesDatagramsInBothDirectionsWithAndWithoutTls) {
+  const TlsTestCredentials credentials;
+  for (const int version : {0, TLS1_2_VERSION, TLS1_3_VERSION}) {
+    WebSocketPair pair(version != 0 ? credentials.load_server() : nullptr, credentials.load_client(version));
+    pair.complete_handshake();
+    const std::vector<Bytes> datagrams(60, Bytes(1184, 7));  // Several records, and a 64-bit frame size.
+    for (WebSocketPair::Side* side : {&pair.client, &pair.server}) {
+      side->stream.send_datagrams(std::vector<ByteView>(datagrams.begin(), datagrams.end()), side->output);
+      EXPECT_EQ(pair.deliver_output(*side), datagrams);
+    }
+  }
+}
+
+TEST(WebSocketStreamTest, ClientRefusesAnUntrustedCertificateAndAnotherName) {
+  const TlsTestCredentials credentials;
+  WebSocketPair untrusted_pair(credentials.load_server(), TlsTestCredentials().load_client());
+  EXPECT_THAT([&] { untrusted_pair.complete_handshake(); }, ThrowsMessage<StreamError>(HasSubstr("certificate")));
+  WebSocketPair misnamed_pair(credentials.load_server(), credentials.load_client(), "other");
+  EXPECT_THAT([&] { misnamed_pair.complete_handshake(); }, ThrowsMessage<StreamError>(HasSubstr("hostname mismatch")));
+}
+
+TEST(WebSocketStreamTest, BoundsTheHeaderAndThePongsOfAClient) {
+  WebSocketPair unfinished_pair(nullptr, nullptr);
+  EXPECT_THAT([&] { unfinished_pair.server.receive_bytes(Bytes(40'000, 'a')); },
+              ThrowsMessage<StreamError>(HasSubstr("too long")));
+
+  WebSocketPair pair(nullptr, nullptr);
+  pair.complete_handshake();
+  const auto send_pings = [&] {
+    for (int count = 0; count < 100; ++count) pair.server.receive_bytes({0x89, 0x80, 0, 0, 0, 0});
+  };
+  EXPECT_THAT(send_pings, ThrowsMessage<StreamError>(HasSubstr("too many pings")));
+}
+
+TEST(WebSocketStreamTest, EchoesACloseFrame) {
+  WebSocketPair pair(nullptr, nullptr);
+  pair.complete_handshake();
+  EXPECT_THROW(pair.server.receive_bytes({0x88, 0x82, 0, 0, 0, 0, 0x03, 0xE8}), StreamError);
+  const ByteView reply = pair.server.output.take_bytes();
+  EXPECT_EQ(Bytes(reply.begin(), reply.end()), (Bytes{0x88, 2, 0x03, 0xE8}));
+}
+
+}  // namespace
+}  // namespace braidcast
