@@ -51,6 +51,7 @@ void PacedOutput::set_limit(TimePoint now, DataRate limit, DataRate grant_capaci
   // paused between the clock reading and the system call, one more such batch moves into a later window.
   const DataSize batch_size = depth + kMaxStatusSize;
   bucket_.set_rate(now, limit * (1 - kJitterMargin) - batch_size * 2 / Duration{1s}, depth);
+  window_.set_limit(now, limit * (1 - kJitterMargin) - batch_size / Duration{1s});
   set_share(control_bucket_, now, std::max(limit, grant_capacity) * kControlShare);
   set_share(unauthenticated_bucket_, now, limit * kUnauthenticatedShare);
   unauthenticated_reserve_ = std::max(kMaxIpPacketSize, limit * kUnauthenticatedShare * (kShareBucketDuration / 2));
@@ -60,7 +61,8 @@ void PacedOutput::set_limit(TimePoint now, DataRate limit, DataRate grant_capaci
 }
 
 TimePoint PacedOutput::get_burst_time(int packet_count) const {
-  const TimePoint time = bucket_.get_refill_time(kMaxIpPacketSize * packet_count);
+  const DataSize size = kMaxIpPacketSize * packet_count;
+  const TimePoint time = std::max(bucket_.get_refill_time(size), window_.get_send_time(size));
   return get_train_time() == kNever ? time : std::max(time, get_train_time());
 }
 
@@ -74,6 +76,7 @@ DataSize compute_ip_size(const Burst& burst, int packet_count) {
 DataSize PacedOutput::send_burst(TimePoint now, const Burst& burst, int packet_count) {
   const DataSize size = compute_ip_size(burst, packet_count);
   bucket_.consume_tokens(now, size);
+  if (!burst.destination.is_reliable()) window_.add_sent_size(now, size);
   sent_size_ += size;
   output_.send_burst(burst);
   return size;
@@ -118,6 +121,11 @@ bool PacedOutput::has_budget(TimePoint now, TrafficClass traffic_class) const {
 }
 
 void PacedOutput::consume_budget(TimePoint now, DataSize size, TrafficClass traffic_class) {
+  pace_reliable_size(now, size, traffic_class);
+  window_.add_sent_size(now, size);
+}
+
+void PacedOutput::pace_reliable_size(TimePoint now, DataSize size, TrafficClass traffic_class) {
   if (traffic_class != TrafficClass::kAuthenticated)
     (has_spare_capacity(now) ? spare_bucket_ : unauthenticated_bucket_).consume_tokens(now, size);
   bucket_.consume_tokens(now, size);
@@ -136,6 +144,7 @@ void PacedOutput::queue_train(TimePoint send_time, std::vector<QueuedMessage> me
 }
 
 void PacedOutput::flush_owner_messages(TimePoint now) {
+  window_.advance_time(now);
   if (get_train_time() <= now) {
     for (const QueuedMessage& message : std::exchange(train_, {}))
       send_burst(now, {message.destination, {}, message.payload}, 0);

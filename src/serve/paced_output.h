@@ -8,6 +8,7 @@
 #include "protocol/messages.h"
 #include "protocol/node.h"
 #include "protocol/transport_budget.h"
+#include "serve/cap_window.h"
 
 namespace braidcast {
 
@@ -76,6 +77,13 @@ class PacedOutput final : public TransportBudget {
     consume_budget(bucket_.get_update_time(), size, TrafficClass::kAuthenticated);
   }
 
+  // For a reliable transport. Its bytes are paced when they are written, but enter the window when they are sent.
+  void pace_reliable_size(TimePoint now, DataSize size, TrafficClass traffic_class);
+  void pace_reliable_overhead(DataSize size) {
+    pace_reliable_size(bucket_.get_update_time(), size, TrafficClass::kAuthenticated);
+  }
+  CapWindow& get_window() { return window_; }
+
   [[nodiscard]] DataSize get_sent_size() const { return sent_size_; }
 
  private:
@@ -95,6 +103,7 @@ class PacedOutput final : public TransportBudget {
 
   NodeOutput& output_;
   TokenBucket bucket_;
+  CapWindow window_;
   TokenBucket control_bucket_;
   TokenBucket unauthenticated_bucket_;
   DataSize unauthenticated_reserve_;  // The level of that bucket below which kExcess gets nothing.

@@ -359,6 +359,7 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
   connection.jobs.set_play_time_order(connection.role == Claims::Role::kViewer && ledger_.is_cpu_bound());
   scheduler_.set_announcements(index, request.needs_announcements);
   update_grant(now, request, connection);
+  reserve_transport_overhead(now, connection);
 
   streams_[connection.stream_index].reported_counts +=
       connection.report_totals.apply_report(request.report, statistics_);
@@ -377,6 +378,7 @@ void Server::close_connection(TimePoint now, std::uint32_t index) {
   Connection& connection = connections_[index];
   scheduler_.remove_connection(index);
   release_grant(index);
+  reserve_transport_overhead(now, connection);
   authenticator_.retire_connection_id(now, connection.open_time, connection.id);
   connection_indexes_.erase(connection.id);
   --(connection.role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count);
@@ -412,13 +414,20 @@ void Server::update_estimates(TimePoint now) {
   if (estimator_.update_estimate(now, output_.get_sent_size(), link_rate)) update_limits(now);
 }
 
+void Server::reserve_transport_overhead(TimePoint now, const Connection& connection) {
+  if (flow_control_ == nullptr || (!connection.endpoint.is_reliable() && transport_overhead_ == DataRate{})) return;
+  const DataRate overhead =
+      flow_control_->reserve_overhead(connection.endpoint, connection.id, connection.grant.committed_rate);
+  if (std::exchange(transport_overhead_, overhead) != overhead) update_limits(now);
+}
+
 void Server::update_limits(TimePoint now) {
   const auto get_usable_rate = [&](DataRate rate) {
     return std::max(kMinUploadRate, rate * host_state_.uplink_fraction * estimator_.get_capacity_fraction());
   };
   const DataRate capacity = get_usable_rate(upload_budget_.grant_rate);
   output_.set_limit(now, get_usable_rate(upload_budget_.send_rate), capacity);
-  ledger_.set_capacity(capacity, get_usable_rate(upload_cap_));
+  ledger_.set_capacity(std::max(capacity - transport_overhead_, capacity / 2), get_usable_rate(upload_cap_));
   scheduler_.set_capacity(now, get_usable_rate(upload_cap_));
 }
 

@@ -57,7 +57,7 @@ class Server final : public ContentSink {
   void renew_connections(TimePoint now);
 
   // For a driver with a reliable transport. Null detaches it.
-  void set_flow_control(FlowControl* flow_control) { scheduler_.set_flow_control(flow_control); }
+  void set_flow_control(FlowControl* flow_control) { scheduler_.set_flow_control(flow_control_ = flow_control); }
   void resume_connection(TimePoint now, ConnectionId id);
 
   // Optional: speeds up the calls of receive_datagram for `datagrams`.
@@ -126,6 +126,7 @@ class Server final : public ContentSink {
   [[nodiscard]] bool can_open_connection(const Claims& claims) const;
   void update_grant(TimePoint now, const Request& request, Connection& connection);
   void release_grant(std::uint32_t index);
+  void reserve_transport_overhead(TimePoint now, const Connection& connection);
   void shed_new_sessions(TimePoint now);
   // Ends the first connection of the shedding order. Returns false if there is none.
   bool shed_connection(TimePoint now);
@@ -135,6 +136,8 @@ class Server final : public ContentSink {
   ProcessId process_id_;
   DataRate upload_cap_;
   UploadBudget upload_budget_;
+  FlowControl* flow_control_ = nullptr;
+  DataRate transport_overhead_;  // Not available for grants.
   HostState host_state_;
   StreamTable streams_;
   ServerStatistics statistics_;

@@ -84,10 +84,16 @@ TcpSendState read_tcp_send_state(int descriptor, bool is_ipv4) {
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
   const std::int64_t header_size = (is_ipv4 ? 40 : 60) + ((info.tcpi_options & TCPI_OPT_TIMESTAMPS) != 0 ? 12 : 0);
   const double ratio = 1 + static_cast<double>(header_size) / std::max(info.tcpi_snd_mss, 1U);
+  const std::uint64_t first_sent_size = info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
+  const std::uint64_t unsacked_size = std::uint64_t{info.tcpi_unacked - info.tcpi_sacked} * info.tcpi_snd_mss;
   return {.unsent_size = info.tcpi_notsent_bytes,
-          .ip_size = {static_cast<std::int64_t>(info.tcpi_bytes_sent) + header_size * info.tcpi_segs_out +
-                      static_cast<std::int64_t>(info.tcpi_notsent_bytes * ratio)},
-          .ip_size_ratio = ratio};
+          .unacknowledged_size = std::min(
+              first_sent_size - std::min<std::uint64_t>(info.tcpi_bytes_acked, first_sent_size), unsacked_size),
+          .sent_ip_size = {static_cast<std::int64_t>(info.tcpi_bytes_sent) + header_size * info.tcpi_segs_out},
+          .retransmitted_size = {static_cast<std::int64_t>(info.tcpi_bytes_retrans)},
+          .ip_size_ratio = ratio,
+          .idle_duration = 1ms * info.tcpi_last_data_sent,
+          .min_rtt = Duration{info.tcpi_min_rtt}};
 }
 
 void set_unsent_limit(int descriptor, int unsent_size) {

@@ -3,6 +3,7 @@
 
 #include "common/endpoint.h"
 #include "common/file_descriptor.h"
+#include "serve/tcp_account.h"
 
 namespace braidcast {
 
@@ -11,11 +12,6 @@ FileDescriptor open_tcp_listener(const Endpoint& local_endpoint, bool shares_por
 // Starts to connect from the address of `local_endpoint`. Throws std::system_error.
 FileDescriptor connect_tcp_socket(Endpoint local_endpoint, const Endpoint& remote_endpoint);
 
-struct TcpSendState {
-  std::size_t unsent_size = 0;  // Bytes that the kernel has accepted, but has never transmitted.
-  DataSize ip_size;  // Of all packets so far, with retransmissions and acknowledgements, and of those for unsent bytes.
-  double ip_size_ratio = 1;  // Of a full packet to its payload.
-};
 TcpSendState read_tcp_send_state(int descriptor, bool is_ipv4);
 
 // The socket is writable only below half of `unsent_size`. 0 removes that limit.

@@ -35,6 +35,7 @@ WebSocketConnection::WebSocketConnection(EventLoop& loop, FileDescriptor socket,
 
 void WebSocketConnection::close_connection(std::string_view reason) {
   if (is_closed()) return;
+  prepare_close();
   watcher_.clear_descriptor();
   socket_ = FileDescriptor();
   handle_close(reason);

@@ -27,6 +27,8 @@ class WebSocketConnection {
   virtual void handle_readiness() = 0;
   // Has no source.
   virtual void handle_datagram(Datagram datagram) = 0;
+  // The socket is still open.
+  virtual void prepare_close() {}
   // Must not destroy the connection.
   virtual void handle_close(std::string_view reason) = 0;
 

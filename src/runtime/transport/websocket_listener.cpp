@@ -23,6 +23,7 @@ constexpr Duration kRetryInterval = 10ms;
 constexpr int kMaxHandshakeCount = 2048;
 // A burst waits until the socket has fewer unsent bytes. Until then it can be canceled, and others can pass it.
 constexpr int kMaxUnsentSize = 8192;
+constexpr Duration kPollInterval = 10ms;  // Of the send queues, near the upload cap.
 
 }  // namespace
 
@@ -42,7 +43,8 @@ class WebSocketListener::Session final : public WebSocketConnection {
         listener_(listener),
         peer_(peer),
         entry_(entry),
-        expiry_time_(entry.start_time + kAuthenticationTimeout) {
+        expiry_time_(entry.start_time + kAuthenticationTimeout),
+        account_(get_output()) {
     listener_.sessions_by_peer_.emplace(peer, this);
     listener_.timeouts_.set_time(entry_.session_index, expiry_time_);
     ++listener_.handshake_count_;
@@ -58,18 +60,21 @@ class WebSocketListener::Session final : public WebSocketConnection {
       if (!has_message_type(burst.message, MessageType::kWelcome)) protect_from_eviction(now);
     }
     const std::size_t size = send_message(burst);
+    if (is_closed()) return;
     // The server has charged the size of the same datagrams over UDP.
     int packet_count = 0;
     for (const PacketSelection& selection : burst.selections) packet_count += std::popcount(selection.packets);
-    record_charge(compute_ip_size(burst, packet_count));
-    ip_size_ += estimate_ip_size(size);
-    get_budget().add_burst_overhead(take_uncharged_size());
+    const DataSize paced_size = compute_ip_size(burst, packet_count);
+    listener_.statistics_.sent_size += paced_size;
+    account_.add_message(size, paced_size);
+    get_output().pace_reliable_overhead(take_unpaced_size());
+    if (!listener_.send_queues_.has_index(entry_.session_index)) schedule_poll(read_clock());
   }
 
   bool poll_writable(ConnectionId id) {
     if (waiting_connections_.empty()) {
       const bool is_writable = update_send_state();
-      get_budget().add_burst_overhead(take_uncharged_size());
+      get_output().pace_reliable_overhead(take_unpaced_size());
       if (is_writable) return true;
       set_unsent_limit(get_descriptor(), 2 * kMaxUnsentSize);
       watch_writability(true);
@@ -79,11 +84,31 @@ class WebSocketListener::Session final : public WebSocketConnection {
     return false;
   }
 
+  // A session usually has one connection, and the close of an earlier one must not end its reservation.
+  void reserve_overhead(ConnectionId id, DataRate committed_rate) {
+    if (committed_rate == DataRate{} && id != granted_id_) return;
+    granted_id_ = id;
+    // Sums of whole kbit/s are exact.
+    const auto rate = DataRate::from_kbps(std::ceil(committed_rate.to_kbps() * account_.compute_overhead_ratio()));
+    listener_.reserved_rate_ += rate - std::exchange(reserved_rate_, rate);
+  }
+
+  // Counts what TCP has added to the bursts so far, and returns whether the socket can take another.
+  bool update_send_state() {
+    if (is_closed()) return false;
+    TcpSendState state = read_tcp_send_state(get_descriptor(), peer_.is_ipv4());
+    state.unsent_size += get_backlog_size();
+    const TimePoint now = read_clock();
+    account_.update_state(now, state);
+    schedule_poll(now);
+    return state.unsent_size < kMaxUnsentSize && get_backlog_size() == 0;
+  }
+
   void advance_handshake() {
     resume_events();
     transfer_bytes(kMaxReadSize);
     update_send_state();
-    get_budget().consume_budget(read_clock(), take_uncharged_size(), TrafficClass::kUnauthenticated);
+    get_output().pace_reliable_size(read_clock(), take_unpaced_size(), TrafficClass::kUnauthenticated);
     if (!is_open()) return;
     ++listener_.statistics_.opened_count;
     end_handshake();
@@ -124,7 +149,15 @@ class WebSocketListener::Session final : public WebSocketConnection {
     if (is_allowed_in_session(datagram.payload)) listener_.host_.deliver_datagram(read_clock(), datagram);
   }
 
+  // Media that the kernel sent after the close would escape the cap.
+  void prepare_close() override {
+    update_send_state();
+    if (account_.get_queued_size() > kMaxIpPacketSize) discard_unsent_bytes_at_close(get_descriptor());
+  }
+
   void handle_close(std::string_view /*reason*/) override {
+    reserve_overhead(granted_id_, {});
+    listener_.send_queues_.remove_index(entry_.session_index);
     if (is_in_handshake_) {
       ++listener_.statistics_.failed_handshake_count;
       end_handshake();
@@ -155,30 +188,17 @@ class WebSocketListener::Session final : public WebSocketConnection {
     is_evictable ? listener_.eviction_order_.add_session(entry_) : listener_.eviction_order_.remove_session(entry_);
   }
 
-  // Counts what TCP has added to the bursts so far, and returns whether the socket can take another.
-  bool update_send_state() {
-    if (is_closed()) return false;
-    const TcpSendState state = read_tcp_send_state(get_descriptor(), peer_.is_ipv4());
-    ip_size_ratio_ = state.ip_size_ratio;
-    ip_size_ = state.ip_size + estimate_ip_size(get_backlog_size());
-    return state.unsent_size < kMaxUnsentSize && get_backlog_size() == 0;
+  void schedule_poll(TimePoint now) {
+    if (listener_.send_queues_.is_empty()) listener_.poll_timer_.set_deadline(now + kPollInterval);
+    listener_.send_queues_.set_time(entry_.session_index, account_.get_queued_size() > DataSize{} ? now : kNever);
   }
 
-  [[nodiscard]] DataSize estimate_ip_size(std::size_t payload_size) const {
-    return {static_cast<std::int64_t>(static_cast<double>(payload_size) * ip_size_ratio_)};
-  }
+  [[nodiscard]] PacedOutput& get_output() const { return listener_.server_.get_output(); }
 
-  [[nodiscard]] TransportBudget& get_budget() const { return listener_.server_.get_output(); }
-
-  DataSize take_uncharged_size() {
-    const DataSize size = std::max(ip_size_ - charged_size_, DataSize{});
-    record_charge(size);
-    return size;
-  }
-
-  void record_charge(DataSize size) {
-    charged_size_ += size;
+  DataSize take_unpaced_size() {
+    const DataSize size = account_.take_unpaced_size();
     listener_.statistics_.sent_size += size;
+    return size;
   }
 
   WebSocketListener& listener_;
@@ -188,9 +208,9 @@ class WebSocketListener::Session final : public WebSocketConnection {
   EvictionOrder::Entry entry_;
   TimePoint expiry_time_;
   TimePoint protection_end_time_ = kDistantPast;  // Until then, it may carry a connection of the server.
-  DataSize ip_size_;                              // Of all that was sent or is queued.
-  DataSize charged_size_;
-  double ip_size_ratio_ = 1;
+  TcpAccount account_;
+  ConnectionId granted_id_ = 0;
+  DataRate reserved_rate_;
   absl::InlinedVector<ConnectionId, 1> waiting_connections_;
 };
 
@@ -202,6 +222,7 @@ WebSocketListener::WebSocketListener(NodeHost& host, Server& server, const WebSo
       watcher_(host.get_loop(), [this] { accept_connections(); }),
       accept_timer_(host.get_loop(), [this] { watcher_.set_descriptor(socket_.get()); }),
       handshake_timer_(host.get_loop(), [this] { advance_handshakes(); }),
+      poll_timer_(host.get_loop(), [this] { poll_send_queues(); }),
       timer_(host.get_loop(), [this] { process_timeouts(); }) {
   watcher_.set_descriptor(socket_.get());
   host_.set_reliable_transport(this);
@@ -227,6 +248,23 @@ void WebSocketListener::send_burst(const Burst& burst) {
 bool WebSocketListener::poll_writable(const Endpoint& destination, ConnectionId id) {
   const auto entry = sessions_by_peer_.find(destination);
   return entry != sessions_by_peer_.end() && entry->second->poll_writable(id);
+}
+
+DataRate WebSocketListener::reserve_overhead(const Endpoint& destination, ConnectionId id, DataRate committed_rate) {
+  if (const auto entry = sessions_by_peer_.find(destination); entry != sessions_by_peer_.end())
+    entry->second->reserve_overhead(id, committed_rate);
+  return reserved_rate_;
+}
+
+// Far from the cap, outdated sizes do no harm: the headroom covers their transmission and a retransmission.
+void WebSocketListener::poll_send_queues() {
+  const TimePoint now = read_clock();
+  CapWindow& window = server_.get_output().get_window();
+  window.advance_time(now);
+  while (send_queues_.get_first_time() <=
+         now - (window.get_headroom() < window.get_queued_size() ? kPollInterval : kIdleTimeout))
+    sessions_[send_queues_.get_first_index()]->update_send_state();
+  if (!send_queues_.is_empty()) poll_timer_.set_deadline(now + kPollInterval);
 }
 
 void WebSocketListener::accept_connections() {

@@ -46,6 +46,8 @@ class WebSocketListener final : public ReliableTransport, private FlowControl {
   class Session;
 
   bool poll_writable(const Endpoint& destination, ConnectionId id) override;
+  DataRate reserve_overhead(const Endpoint& destination, ConnectionId id, DataRate committed_rate) override;
+  void poll_send_queues();
   void accept_connections();
   // Returns whether a session from `peer` fits, which may take the slot of another.
   bool reserve_slot(TimePoint now, const Endpoint& peer);
@@ -60,7 +62,10 @@ class WebSocketListener final : public ReliableTransport, private FlowControl {
   ReadWatcher watcher_;
   Timer accept_timer_;
   Timer handshake_timer_;
+  Timer poll_timer_;
   Timer timer_;
+  IndexedHeap send_queues_;  // The sessions with queued bytes, by when their state was last read.
+  DataRate reserved_rate_;   // The sum over the sessions.
   IndexedHeap timeouts_;
   IndexedHeap handshakes_;  // The sessions whose handshake has unread input, oldest first.
   EvictionOrder eviction_order_;

@@ -1,0 +1,105 @@
+#include "serve/tcp_account.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <numeric>
+#include <vector>
+
+#include "common/random.h"
+
+namespace braidcast {
+namespace {
+
+constexpr DataRate kCap = DataRate::from_mbps(14);
+constexpr int kRttMs = 100;
+
+class DiscardingOutput final : public NodeOutput {
+  void send_burst(const Burst& /*burst*/) override {}
+  void emit_event(Event /*event*/) override {}
+};
+
+// A kernel's socket, in packets of kMaxIpPacketSize. It notices each loss after one round trip.
+struct ModelSocket {
+  explicit ModelSocket(PacedOutput& output) : account(output) {}
+
+  // Returns the packets that leave in this millisecond. Nothing does while the link is down.
+  int send_packets(int time_ms, bool is_link_up, Random& random) {
+    for (; !flight.empty() && flight.front() + kRttMs <= time_ms; flight.pop_front())
+      lost_count += !is_link_up || random.draw_bernoulli(0.1) ? 1 : 0;
+    if (!is_link_up || lost_count + unsent_count == 0) return 0;
+    --(lost_count > 0 ? lost_count : unsent_count);
+    flight.push_back(time_ms);
+    ++sent_count;
+    send_time_ms = time_ms;
+    return 1;
+  }
+
+  void update_account(int time_ms) {
+    const auto packet_size = static_cast<std::size_t>(kMaxIpPacketSize.bytes);
+    account.update_state(TimePoint{1ms * time_ms}, {.unsent_size = packet_size * unsent_count,
+                                                    .unacknowledged_size = packet_size * (flight.size() + lost_count),
+                                                    .sent_ip_size = kMaxIpPacketSize * sent_count,
+                                                    .idle_duration = 1ms * (time_ms - send_time_ms)});
+  }
+
+  TcpAccount account;
+  std::deque<int> flight;  // Send times.
+  int unsent_count = 0;
+  int lost_count = 0;
+  int sent_count = 0;
+  int send_time_ms = 0;
+};
+
+TEST(TcpAccountTest, NoSecondExceedsTheCapWhenLossyConnectionsReturnFromOutagesBesideUdp) {
+  DiscardingOutput network;
+  PacedOutput output(network);
+  output.set_limit(TimePoint{}, kCap);
+  Random random(1);
+  std::deque<ModelSocket> sockets;
+  while (sockets.size() < 12) sockets.emplace_back(output);
+  Endpoint tcp_peer;
+  tcp_peer.transport = Transport::kWebSocket;
+  const Bytes packet(kMaxIpPacketSize.bytes - tcp_peer.get_header_size().bytes);
+
+  std::vector<int> packet_counts(30'000);  // By millisecond.
+  for (int time_ms = 0; time_ms < std::ssize(packet_counts); ++time_ms) {
+    const TimePoint now{1ms * time_ms};
+    output.flush_owner_messages(now);
+    while (output.get_burst_time(1) <= now) {
+      ModelSocket& socket = sockets[random.draw_index(sockets.size())];
+      // UDP viewers take whatever the sockets leave.
+      const bool is_udp = socket.unsent_count >= 15 || random.draw_bernoulli(0.2);
+      const DataSize size = output.send_burst(now, {is_udp ? Endpoint{} : tcp_peer, {}, packet}, 0);
+      packet_counts[time_ms] += is_udp ? 1 : 0;
+      if (is_udp) continue;
+      ++socket.unsent_count;
+      socket.account.add_message(size.bytes, size);
+    }
+    for (ModelSocket& socket : sockets) {
+      packet_counts[time_ms] += socket.send_packets(time_ms, time_ms % 10'000 < 8500, random);
+      if (time_ms % 10 != 0) continue;
+      socket.update_account(time_ms);
+      output.pace_reliable_overhead(socket.account.take_unpaced_size());
+    }
+  }
+  int max_count = 0;
+  for (auto start = packet_counts.begin(); start + 1000 <= packet_counts.end(); ++start)
+    max_count = std::max(max_count, std::reduce(start, start + 1000));
+  EXPECT_LE(kMaxIpPacketSize * max_count, kCap * 1s);
+  EXPECT_GT(kMaxIpPacketSize * std::reduce(packet_counts.begin(), packet_counts.end()), kCap * 30s * 0.85);
+}
+
+TEST(TcpAccountTest, OverheadFallsFromTheWorstLinksToTheMeasuredOne) {
+  DiscardingOutput network;
+  PacedOutput output(network);
+  output.set_limit(TimePoint{}, kCap);
+  TcpAccount account(output);
+  account.update_state(TimePoint{}, {.ip_size_ratio = 1.036, .min_rtt = 20ms});
+  EXPECT_NEAR(account.compute_overhead_ratio(), 0.21, 0.01);
+  account.update_state(TimePoint{}, {.sent_ip_size = {10'000'000}, .ip_size_ratio = 1.036, .min_rtt = 20ms});
+  EXPECT_NEAR(account.compute_overhead_ratio(), 0.09, 0.01);
+}
+
+}  // namespace
+}  // namespace braidcast
