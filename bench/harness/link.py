@@ -31,13 +31,15 @@ class EmulatedLink:
     """Routes all traffic of both namespaces through their tun0 devices."""
 
     def __init__(self, sandbox: Sandbox, servers: Namespace, viewer: Namespace, link_class: LinkClass, seed: int,
-                 tap_descriptor: int | None = None, first_outage_time_s: float | None = None) -> None:
+                 tap_descriptor: int | None = None, first_outage_time_s: float | None = None,
+                 has_link_per_address: bool = False) -> None:
         for namespace in (servers, viewer):
             namespace.configure_network("tuntap add tun0 mode tun", "link set tun0 up",
                                         f"link set tun0 txqueuelen {DEVICE_QUEUE_LENGTH}", "route add default dev tun0")
         command = make_tool_command("link_emulator", server_namespace=servers.name, viewer_namespace=viewer.name,
                                     seed=seed, tap_descriptor=tap_descriptor, first_outage_time_s=first_outage_time_s,
-                                    outage_interval_s=OUTAGE_INTERVAL_S, **asdict(link_class))
+                                    outage_interval_s=OUTAGE_INTERVAL_S, link_per_address=has_link_per_address,
+                                    **asdict(link_class))
         self._process = sandbox.start_process(servers, command, descriptors=[tap_descriptor] if tap_descriptor else [])
 
     def get_sent_sizes(self) -> Counter[str]:

@@ -15,8 +15,8 @@ class JobMonitor {
   virtual ~JobMonitor() = default;
 
   // Returns whether `job` is sent, overdue or void. If so, its outcome is recorded.
-  bool try_finish_job(TimePoint now, Path& path, PendingJob& job, Downloads& downloads);
-  [[nodiscard]] TimePoint find_next_timeout() const;
+  virtual bool try_finish_job(TimePoint now, Path& path, PendingJob& job, Downloads& downloads);
+  [[nodiscard]] virtual TimePoint find_next_timeout() const;
   // Whether a cancellation could still save the sender the work of `job`.
   [[nodiscard]] virtual bool is_cancelable(TimePoint now, const Path& path, const PendingJob& job) const;
 

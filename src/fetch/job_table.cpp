@@ -61,6 +61,12 @@ void JobTable::add_commit_job(TimePoint now, const Path& path, SegmentNumber seg
                            request_copy_count);
 }
 
+void JobTable::mark_copied(const Path& path, JobId id) {
+  Path& mutable_path = get_path(path);
+  std::ranges::find(mutable_path.get_jobs(), id, &PendingJob::id)->is_copied = true;
+  if (path.get_unanswered_time() == kNever) mutable_path.get_liveness().schedule_poll();
+}
+
 void JobTable::set_abandonment(SegmentNumber segment, std::optional<SkipReason> reason) {
   Download& download = *find_download(downloads_, segment);
   download.is_abandoned = reason.has_value();

@@ -15,6 +15,8 @@ class JobTable {
   void add_job(TimePoint now, const Path& path, const PendingJob& job, int request_copy_count);
   void add_commit_job(TimePoint now, const Path& path, SegmentNumber segment, TimePoint deadline,
                       int request_copy_count);
+  // Also polls `path`, which may have failed.
+  void mark_copied(const Path& path, JobId id);
   void set_abandonment(SegmentNumber segment, std::optional<SkipReason> reason);
 
   // Ends the jobs that are sent, overdue or void, and those of failed senders.

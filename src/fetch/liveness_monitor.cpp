@@ -23,7 +23,7 @@ TimePoint LivenessMonitor::compute_poll_time(Duration rtt, bool is_open, bool is
 }
 
 void LivenessMonitor::record_send(TimePoint now, bool needs_answer) {
-  if (needs_answer) unanswered_time_ = std::min(unanswered_time_, now);
+  if (needs_answer) unanswered_time_ = std::min(unanswered_time_, now + answer_delay_);
   last_send_time_ = now;
   needs_poll_ = false;
 }

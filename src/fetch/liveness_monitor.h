@@ -22,9 +22,11 @@ class LivenessMonitor {
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   [[nodiscard]] TimePoint get_acknowledged_request_time() const { return acknowledged_request_time_; }
   [[nodiscard]] TimePoint get_last_send_time() const { return last_send_time_; }
-  // Since when the sender has owed an answer, or kNever.
+  // From when the sender owes an answer, or kNever.
   [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }
   [[nodiscard]] bool is_suspected() const { return is_suspected_; }
+  // Whether a copy has overtaken one of its jobs since it was last heard.
+  [[nodiscard]] bool is_stalled() const { return overtaking_time_ > last_receive_time_; }
   [[nodiscard]] bool has_lost_request() const { return lost_request_sequence_ > 0; }
   [[nodiscard]] bool is_in_lost_request(const PendingJob& job) const;
   [[nodiscard]] TimePoint compute_poll_time(Duration rtt, bool is_open, bool is_lagging) const;
@@ -39,7 +41,10 @@ class LivenessMonitor {
   int add_silent_packets(int packet_count) { return silent_packet_count_ += packet_count; }
   void mark_suspected() { is_suspected_ = true; }
   // The sender owes an answer from `now` on, whatever it owed before.
-  void restart_timer(TimePoint now) { unanswered_time_ = now; }
+  void restart_timer(TimePoint now) { unanswered_time_ = now == kNever ? now : now + answer_delay_; }
+  // A reliable connection may hold a poll or its answer for this long, so the answer is owed only afterwards.
+  void set_answer_delay(Duration delay) { answer_delay_ = delay; }
+  void record_overtaken_job(TimePoint now) { overtaking_time_ = now; }
   // Asks for a Status now, or repeats the Hello.
   void schedule_poll() { needs_poll_ = true; }
 
@@ -49,6 +54,8 @@ class LivenessMonitor {
   TimePoint last_send_time_ = kDistantPast;
   TimePoint unanswered_time_ = kNever;
   TimePoint acknowledged_request_time_ = kDistantPast;
+  TimePoint overtaking_time_ = kDistantPast;
+  Duration answer_delay_{};
   int silent_packet_count_ = 0;
   std::uint32_t lost_request_sequence_ = 0;
   bool is_suspected_ = false;

@@ -3,6 +3,7 @@
 #include "fetch/estimate/link_model.h"
 #include "fetch/path.h"
 #include "fetch/policy.h"
+#include "fetch/reliable/delivery_estimator.h"
 
 namespace braidcast {
 
@@ -33,8 +34,10 @@ struct NetworkState {
   FetchPolicy policy;
   Paths paths;
   LinkModel link;
+  DeliveryEstimator delivery;  // Replaces `link` while `has_reliable_senders`.
 
   PathList senders;                    // The paths that may get new jobs.
+  bool has_reliable_senders = false;   // Most of them are, so the classes of reliable/ choose the jobs.
   Duration max_rtt = Duration::max();  // A path that takes longer is not waited for.
   Duration shortest_rtt{};
   Duration rtt{};             // The longest of the senders'.

@@ -135,7 +135,9 @@ bool Path::receive_status(TimePoint now, ByteView payload) {
   if (const std::optional<TimePoint> request_time = find_answered_request_time()) {
     liveness_.record_acknowledgment(*request_time);
     status_.request_age = std::min(status_.request_age, now - *request_time);
-    if (*request_time >= resume_time_) estimates_.add_rtt(now - *request_time - status_.request_age);
+    // On a reliable connection, a longer sample includes a retransmission or the wait behind one.
+    const Duration max_rtt = endpoint_.is_reliable() ? estimates_.get_base_rtt() * 5 / 4 : Duration::max();
+    if (*request_time >= resume_time_) estimates_.add_rtt(std::min(now - *request_time - status_.request_age, max_rtt));
     const auto time_us = static_cast<std::uint32_t>((*request_time + status_.request_age).time_since_epoch().count());
     if (answers_new_request) estimates_.add_request_delay(now, status_.send_time_us - time_us);
   }
@@ -217,6 +219,7 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
   if (state.has_exact_timing)
     request.timing = RequestTiming{.origin_time_us = estimates_.predict_request_arrival_us(now)};
   jobs_.fill_request(now, transit_time, request);
+  if (endpoint_.is_reliable()) request_copy_count_ = 0;
   const int copy_count = state.has_exact_timing ? 1 : std::max(request_copy_count_, 1);
   for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
     connection_->send_request(now, request, output);

@@ -39,6 +39,7 @@ class Path {
 
   [[nodiscard]] PathId get_id() const { return id_; }
   [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint_; }
+  [[nodiscard]] bool is_reliable() const { return endpoint_.is_reliable(); }
   [[nodiscard]] bool is_origin() const { return is_origin_; }
   [[nodiscard]] const RequestBudget& get_budget() const { return budget_; }
   void set_budget(const RequestBudget& budget) { budget_ = rate_budget_ = budget; }
@@ -99,7 +100,8 @@ class Path {
   // Whether the desired rate differs so much from what a full sender was told that it should not wait for the next job.
   [[nodiscard]] bool has_urgent_rate_change() const;
   [[nodiscard]] DataRate get_allowed_rate() const { return allowed_rate_; }
-  void set_allowed_rate(DataRate rate) { allowed_rate_ = rate; }
+  // A reliable connection has its own congestion control.
+  void set_allowed_rate(DataRate rate) { allowed_rate_ = endpoint_.is_reliable() ? kUnlimitedRate : rate; }
   // The steady rate that both rate control and the sender's burst limit admit.
   [[nodiscard]] DataRate get_usable_rate() const;
   // What could replace another sender's share. The burst limit of a full sender is not capacity that it has.

@@ -26,6 +26,7 @@ struct PendingJob {
   bool may_arrive_late = false;   // It is a repair, and the home link has room for it at any time.
   bool awaits_next_part = false;  // It leaves together with the next job, which is for the next part.
   bool spans_pause = false;       // Of the client, so its timing and loss say nothing about the path.
+  bool is_copied = false;         // It is overdue on a reliable connection, and another sender was asked too.
   bool is_split = false;          // It left in several bursts.
   // Another job at this sender has some of its packets, so an arrival may be credited to the wrong one of them.
   bool is_ambiguous = false;

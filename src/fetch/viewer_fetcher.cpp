@@ -56,7 +56,7 @@ bool can_take_report(TimePoint now, const Path& path) {
 
 ViewerFetcher::ViewerFetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver& observer)
     : Fetcher(config, output, observer, kViewerPollIntervals),
-      scheduler_(state_, get_job_table(), Random(derive_random_seed(config.entropy, "phase")).draw_fraction()),
+      phase_(Random(derive_random_seed(config.entropy, "phase")).draw_fraction()),
       start_monitor_(output) {}
 
 void ViewerFetcher::switch_stream(TimePoint now, const Credential& credential, const Verifier& verifier) {
@@ -78,7 +78,7 @@ void ViewerFetcher::schedule_segment(TimePoint now, SegmentNumber segment, TimeP
     if (download->first_request_time != kNever && download->get_known_time(0) == kNever &&
         deadline - download->deadline > state_.subscription.profile.get_segment_duration() / 2) {
       // The segment begins much later than predicted, so its jobs would expire before it exists.
-      get_job_table().drop_jobs(now, segment, job_monitor_);
+      get_job_table().drop_jobs(now, segment, get_job_monitor());
       *download = Download(segment);
     }
     if (std::chrono::abs(deadline - download->deadline) > kDeadlineTolerance) schedule_timeout(now);
@@ -154,7 +154,7 @@ void ViewerFetcher::report_segment(bool is_played) {
 
 void ViewerFetcher::apply_status(TimePoint now, Path& path) {
   const Status& status = path.get_status();
-  state_.link.add_status(now, path);
+  if (!path.is_reliable()) state_.link.add_status(now, path);
   if (!receive_edge(now, status)) path.get_reputation().add_corrupt_packet(now);
   if (!status.omits_edge)
     path.set_lagging(is_behind(now, status.edge.segment, path.get_rtt()) || now >= compute_lag_time(state_, path));
@@ -191,15 +191,38 @@ void ViewerFetcher::handle_empty_offer(TimePoint now, const ConnectionOffer& off
   request_status(now, offer);
 }
 
+void ViewerFetcher::update_senders() {
+  select_usable_senders(state_, state_.subscription.profile.get_rate());
+  if (state_.senders.empty()) return;
+  state_.has_reliable_senders =
+      2 * std::ranges::count_if(state_.senders, &Path::is_reliable) > std::ssize(state_.senders);
+}
+
+JobMonitor& ViewerFetcher::get_job_monitor() {
+  if (state_.has_reliable_senders) return reliable_monitor_;
+  return job_monitor_;
+}
+
 void ViewerFetcher::update_jobs(TimePoint now) {
   is_playing_ = is_playing_ || has_granted_stream(state_);
   schedule_timeout(outage_detector_.check_senders(now, state_, state_.paths));
+  if (state_.senders.empty() && std::ranges::any_of(state_.paths, &Path::is_reliable)) update_senders();
+  if (state_.has_reliable_senders) return update_reliable_jobs(now);
   get_job_table().finish_jobs(now, job_monitor_);
   schedule_timeout(job_monitor_.probe_link_queue(now, state_.paths));
   update_senders();
   state_.subscription.backlog_cutoff.update_cutoff(now, state_, get_last_packet_time());
   if (!has_ample_spare_capacity(state_)) job_monitor_.record_shortage(now);
   schedule_timeout(scheduler_.schedule_jobs(now));
+}
+
+void ViewerFetcher::update_reliable_jobs(TimePoint now) {
+  reliable_monitor_.update_estimates(now, get_packet_counts().received, state_.paths);
+  get_job_table().finish_jobs(now, reliable_monitor_);
+  update_senders();
+  state_.subscription.backlog_cutoff.update_cutoff(now, state_, get_last_packet_time());
+  schedule_timeout(reliable_scheduler_.schedule_jobs(now));
+  state_.delivery.set_window_full(now, reliable_scheduler_.is_window_full(), state_.shortest_rtt);
 }
 
 void ViewerFetcher::send_requests(TimePoint now) {
@@ -210,8 +233,8 @@ void ViewerFetcher::send_requests(TimePoint now) {
   const bool needs_announcements = now > announcement_time;
   if (!needs_announcements) schedule_timeout(announcement_time + 1ms);
   // Jobs that wait for a part would otherwise leave together when it arrives.
-  const DataRate pacing_rate = state_.link.get_pacing_rate();
-  const bool has_exact_timing = state_.link.has_shallow_queue();
+  const DataRate pacing_rate = state_.has_reliable_senders ? DataRate{} : state_.link.get_pacing_rate();
+  const bool has_exact_timing = !state_.has_reliable_senders && state_.link.has_shallow_queue();
   const bool is_stalled = is_pool_stalled(now, state_.paths, state_.pool_delay);
   const auto compute_send_time = [&](const Path& path) {
     const bool is_throttled =

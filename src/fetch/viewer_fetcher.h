@@ -4,6 +4,8 @@
 #include "fetch/epoch_gate.h"
 #include "fetch/fetcher.h"
 #include "fetch/outage_detector.h"
+#include "fetch/reliable/reliable_job_monitor.h"
+#include "fetch/reliable/reliable_scheduler.h"
 #include "fetch/schedule/request_scheduler.h"
 #include "fetch/start_monitor.h"
 #include "fetch/viewer_job_monitor.h"
@@ -58,9 +60,10 @@ class ViewerFetcher final : public Fetcher {
   }
 
  private:
-  void update_senders() override { select_usable_senders(state_, state_.subscription.profile.get_rate()); }
-  JobMonitor& get_job_monitor() override { return job_monitor_; }
+  void update_senders() override;
+  JobMonitor& get_job_monitor() override;
   void update_jobs(TimePoint now) override;
+  void update_reliable_jobs(TimePoint now);
   void send_requests(TimePoint now) override;
   void apply_status(TimePoint now, Path& path) override;
   bool receive_edge(TimePoint now, const Status& status) override;
@@ -73,7 +76,10 @@ class ViewerFetcher final : public Fetcher {
   EpochGate epoch_gate_{state_};
   OutageDetector outage_detector_;
   ViewerJobMonitor job_monitor_{state_, state_.link};
-  RequestScheduler scheduler_;
+  double phase_;
+  RequestScheduler scheduler_{state_, get_job_table(), phase_};
+  ReliableJobMonitor reliable_monitor_{state_, state_.delivery};
+  ReliableScheduler reliable_scheduler_{state_, get_job_table(), phase_};
   StartMonitor start_monitor_;
   ClientReport unsent_report_;
   TimePoint epoch_time_ = kDistantPast;

@@ -15,6 +15,8 @@ constexpr double kBurstMargin = 2;
 // Of the smallest sender's headroom: the offer that is worth a change of sender.
 constexpr double kMinOfferRatio = 1.5;
 
+constexpr Duration kDistantRtt = 200ms;
+
 constexpr Duration kUpdateInterval = 250ms;
 constexpr Duration kUrgentUpdateInterval = 50ms;
 constexpr Duration kUrgencyDuration = 10s;  // The period of the recovery promise.
@@ -29,6 +31,8 @@ constexpr Duration kSettlingDuration = 3s;
 // A policer hides other flows, because it has no queue. The viewer presumes them, and spreads its rate as under
 // contention.
 std::size_t compute_min_sender_count(const FetchState& state) {
+  // A distant TCP connection starts slowly, and each loss stalls it for long.
+  if (state.has_reliable_senders) return state.shortest_rtt > kDistantRtt ? kMaxSenderCount : kMinSenderCount;
   return state.link.is_policed() ? kMaxSenderCount : kMinSenderCount;
 }
 

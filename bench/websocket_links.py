@@ -1,0 +1,122 @@
+#!/usr/bin/python3
+"""Runs WebSocket viewers on the kernel's TCP, each behind its own emulated link, while seeders are killed and paused.
+
+Exits with status 1 if a limit is missed.
+"""
+
+import argparse
+import json
+import math
+import os
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness.environment import Row, create_parser, get_braidcast_path, run_benchmark, write_results
+from harness.link import EmulatedLink, LinkClass
+from harness.pool import STARTUP_TIME_S, Pool
+from harness.sandbox import Sandbox, format_options, sleep_until
+from harness.stream import SEGMENT_SIZE
+
+SEEDER_HOST = "10.0.0.1"
+VIEWER_NETWORK = "10.1.0.0/16"
+FIRST_VIEWER_HOST = "10.1.0.1"
+SEEDER_COUNT = 10
+UPLOAD_CAP_MBPS = 1000
+JOIN_DELAY_S = 5  # After the stream's start.
+JOIN_DURATION_S = 2
+PAUSE_DURATION_S = 6
+MEASUREMENT_DELAY_S = 8  # From the first join until all viewers have caught up.
+
+
+@dataclass(frozen=True)
+class Case:
+    link: LinkClass
+    max_skip_ratio: float
+    max_wire_ratio: float = math.inf
+
+
+CASES = {"clean": Case(LinkClass(0, 30, downlink_mbps=20), 0, 1.2),
+         "2%": Case(LinkClass(2, 100, downlink_mbps=20), 0, 1.2),
+         "5%": Case(LinkClass(5, 150, downlink_mbps=20), 0, 1.2),
+         "10%": Case(LinkClass(10, 300, downlink_mbps=20), 0.01),
+         "6mbps": Case(LinkClass(1, 60, downlink_mbps=6), 0.01),
+         "3mbps": Case(LinkClass(0, 30, downlink_mbps=3), 0.45),
+         "3mbps-deep": Case(LinkClass(0, 60, downlink_mbps=3, queue_ms=1000), 0.45),
+         "3mbps-lossy": Case(LinkClass(5, 150, downlink_mbps=3), 0.7),
+         "2mbps": Case(LinkClass(1, 100, downlink_mbps=2), 0.7)}
+
+
+def inject_faults(pool: Pool, start_s: float, duration_s: float) -> None:
+    """Kills two seeders and pauses two others, at evenly spaced times."""
+    for index, seeder in enumerate(pool.seeders[:4]):
+        fault_time_s = start_s + duration_s * index / 4
+        sleep_until(fault_time_s)
+        if index % 2 == 0:
+            seeder.kill()
+            continue
+        os.kill(seeder.popen.pid, signal.SIGSTOP)
+        sleep_until(fault_time_s + min(PAUSE_DURATION_S, duration_s / 5))
+        os.kill(seeder.popen.pid, signal.SIGCONT)
+
+
+def run_case(arguments: argparse.Namespace, executable: Path, name: str) -> Row:
+    case = CASES[name]
+    with Sandbox() as sandbox:
+        servers, viewers = sandbox.create_namespace("servers"), sandbox.create_namespace("viewers")
+        link = EmulatedLink(sandbox, servers, viewers, case.link, arguments.seed, has_link_per_address=True)
+        servers.configure_network(f"address add {SEEDER_HOST}/32 dev tun0")
+        viewers.configure_network(f"route add local {VIEWER_NETWORK} dev lo")
+        # Viewers' devices do not use BBR, and every network namespace may select Reno.
+        viewers.set_parameters("net.ipv4.tcp_congestion_control=reno")
+        start_s = time.monotonic() + STARTUP_TIME_S
+        pool = Pool(sandbox, servers, executable, SEEDER_HOST, start_s, uses_websocket=not arguments.udp)
+        for _ in range(SEEDER_COUNT):
+            pool.start_seeder(SEEDER_HOST, UPLOAD_CAP_MBPS)
+        join_s = start_s + JOIN_DELAY_S
+        sleep_until(join_s)
+        report_path = sandbox.directory / "report.json"
+        load = pool.start_viewer(viewers, "load", format_options(
+            viewers=arguments.viewers, duration_s=arguments.duration_s, join_rate=arguments.viewers / JOIN_DURATION_S,
+            first_address=FIRST_VIEWER_HOST, report=report_path))
+        load.max_exit_status = 1
+        first_s, end_s = join_s + MEASUREMENT_DELAY_S, join_s + arguments.duration_s
+        inject_faults(pool, first_s, end_s - first_s)
+        sleep_until(end_s)
+        load.wait_for_exit()
+        sandbox.check_processes()
+        wire_ratio = link.get_send_rate(first_s, end_s - 1) / (arguments.viewers * SEGMENT_SIZE)
+        report = json.loads(report_path.read_text())
+    is_met = (report["skip_ratio"] <= case.max_skip_ratio and wire_ratio <= case.max_wire_ratio
+              and not any(report["violations"].values()))
+    return {"case": name, "link": f"{case.link.format_label()}, {case.link.downlink_mbps:g} Mbit/s",
+            "skipped": f"{report['skipped_segments']} of {report['viewer_segments']}",
+            "before the start": report["skips_by_reason"].get("not_started", 0),
+            "skipped %": round(100 * report["skip_ratio"], 2), "wire bytes per media byte": round(wire_ratio, 3),
+            "startup ms": "{p50:.0f}, p99 {p99:.0f}".format(**report["startup_ms"]),
+            "limit": "met" if is_met else "MISSED"}
+
+
+def run_cases(arguments: argparse.Namespace) -> None:
+    executable = get_braidcast_path(arguments)
+    with ThreadPoolExecutor(len(arguments.cases)) as executor:
+        rows = list(executor.map(lambda name: run_case(arguments, executable, name), arguments.cases))
+    write_results(arguments, {"Viewers on emulated links": rows})
+    sys.exit(0 if all(row["limit"] == "met" for row in rows) else 1)
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES), help="links, which run in parallel")
+    parser.add_argument("--viewers", type=int, default=20, help="for each case")
+    parser.add_argument("--duration-s", type=int, default=120, help="from the first join")
+    parser.add_argument("--seed", type=int, default=1, help="of the links' loss")
+    parser.add_argument("--udp", action="store_true", help="use UDP instead, as a control")
+    run_benchmark(parser, run_cases)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,104 @@
+# The WebSocket transport
+
+All figures are from real processes on one busy machine, with the kernel's TCP.
+
+## Decisions
+
+| question | decision | reason |
+| --- | --- | --- |
+| How does the core know a reliable path? | `Endpoint` has a transport. | One viewer holds paths of both kinds, and a TCP client cannot collide with a UDP client of the same address. |
+| How does a viewer learn a URL? | From an extension of the signed member record. | Any seeder can forward it, and none can alter it. A name's endpoint is its hash, so a bootstrap URL and a record name one candidate. |
+| Who does TLS? | OpenSSL does the handshake and is then freed. `TlsRecords` protects the records of TLS 1.2 and 1.3 with AES-128-GCM. | A burst is gathered, encrypted in place and sent in one write, and an idle session has no buffers. `SSL_write` and kernel TLS were not measured. |
+| Where does a slow client's media wait? | As jobs in `SendScheduler`, while its socket has 8 kB unsent. | Jobs can be canceled. One `TCP_INFO` per burst gives that size, and the headers and retransmissions for the cap. |
+
+A join takes 831 us and 4.8 kB (`bench/joins.py`, median of three). In single runs of `bench/capacity.py`, a core served 1,125 viewers on clean
+links and 624 on the match's, against about 1,500 and 1,300 for nginx. The path has not been profiled. Its cipher is OpenSSL 3.0's, without VAES;
+`AesGcm` has the same interface and is the first thing to try.
+
+The new field gave `Endpoint` a padding byte, which made UDP viewers reject Welcomes until it was removed. The WebSocket tests did not show that.
+
+## The cap
+
+Charging retransmissions at a connection's next burst does not keep each second within the cap. With 20 viewers at 10% loss, the audit captured
+14.3 to 15.0 Mbit in 1 s under a cap of 14, because TCP sends bytes in another second than the one in which they are charged.
+
+| option | result |
+| --- | --- |
+| A statistical margin on the send rate | Not built: it is no proof, and costs capacity on clean links too. |
+| `SO_MAX_PACING_RATE` on each socket | Not built: rates that sum to the cap would slow every burst to its viewer's mean rate. |
+| A limit on each socket's queue | Not built: one 64 kB burst for each 1 Mbit/s grant would reserve half of the cap. |
+| `CapWindow`: the last second's unused cap must cover all unsent and unacknowledged bytes | Chosen. It assumes that a queued byte is sent at most once more within a second's headroom. |
+
+The window needs each socket's state soon after it changes, but only near the cap. The listener reads `TCP_INFO` every 10 ms while the
+headroom is below the queued bytes, and otherwise once per burst. A late reading is dated back by `tcpi_last_data_sent`; dating it at the
+reading would put up to 2 s of bytes into one window.
+
+Earlier viewers skipped for another reason: grants counted UDP's bytes, so a pool at 90% was at about 115% with the crowd's headers, retransmissions
+and queues. Each grant now reserves that overhead, and a new connection is presumed to lose 10%, because a crowd is admitted before its loss is known.
+With both changes, `websocket_overload` went from 15.5 Mbit in 1 s and 14 skips of earlier viewers to no violation.
+
+## The prototype of a scheduler for reliable paths
+
+The prototype replaces the link model by a delivery rate over 2.4 s. It sends requests two round trips ahead and without copies, and gives each
+range to the sender that is least behind, within a window of six round trips plus 300 ms. It polls a silent connection, and moves its job after
+40% of the remaining time.
+
+These are single 45 s runs of real processes on a busy machine. Seeders used BBR and viewers Reno. The stream was 4 Mbit/s, and the links
+20 Mbit/s unless stated. Of eight seeders, one was killed and one paused for 6 s. Skips include late starts.
+
+| link | UDP's scheduler: skipped; wire bytes per media byte | prototype |
+| --- | --- | --- |
+| 0%, 30 ms | 0 of 351; 1.08 | 0 of 350; 1.08 |
+| 5%, 150 ms | 50 of 1,220; 1.19 | 0 of 1,264; 1.14 |
+| 10%, 300 ms | 1,044 of 1,188; 1.51 | 419 of 1,190; 0.88 |
+| 3 Mbit/s, 30 ms | 275 of 308 | 161 of 316 |
+| 2 Mbit/s, 1%, 100 ms | 301 of 302 | 256 of 318 |
+
+| change to the prototype, at 10% and 300 ms | skipped |
+| --- | --- |
+| None | 35% |
+| Ranges of 12 packets instead of 54 | 39% |
+| Eight senders | 22% |
+| Almost no segment given up, and a window of 12 round trips | 13% |
+| That, with eight senders | 9% |
+| and ranges of 12 | 18% |
+| and ranges of 12, with a higher penalty for overdue packets | 18% |
+| and ranges of 12, with no early requests | 13% |
+
+- Small ranges were expected to help, because continuous traffic lets TCP detect a lost retransmission without a timeout. They did not.
+- Most skips were segments that the viewer gave up, while it used less than the stream's rate. The delivery rate seems to take TCP's recovery for a slow link.
+- Late starts were 30 of the best run's 74 skips.
+- On the slow links, a window of two round trips lowered the skips from 51% to 43% and from 81% to 75%. Starting segments without the 15% margin raised them to 63% and 86%.
+
+## The scheduler
+
+`bench/websocket_links.py`, in single runs of 45 to 70 s with 5 to 16 viewers, in which two of ten seeders are killed and two paused. Skips
+include late starts, which are about 1.5 per viewer at 10% loss. Differences below a third are noise.
+
+| step | 5%, 150 ms | 10%, 300 ms | 3 Mbit/s | with a 1 s queue | 2 Mbit/s, 1%, 100 ms |
+| --- | --- | --- | --- | --- | --- |
+| The prototype's design again: a late job moves, and senders take turns | 0% | 22% | 69% | 85% | 95% |
+| A late job is copied and stays. The shortest queue gets the next range. No copy for a connection that makes progress on a limited link | 0% | 12% | 37% | 54% | 90% |
+| A window of 1.5 round trips on a limited link, instead of 5 | | | | 33% | 70% |
+| Copies when 2.2 mean job durations are left, and two for the last attempt | | 5.7% | | | |
+| A new viewer's later segments count on 1.3 times the stream's rate | | 4.0% | 33% | | 67% |
+
+An ideal receiver skips 31% on the 3 Mbit/s link and 54% on the other.
+
+- On a slow link, the first version moved jobs that were only queued, and each move took the link from the rest of that segment. Later
+  segments also competed with earlier ones, because TCP shares a link by connection and not by deadline.
+- The delivery rate cannot tell a slow link from a lossy one, which was the prototype's flaw: both deliver about what was asked for. Whether a
+  window of eight round trips is often full can. A lossy link that is mistaken for a slow one would starve in the small window, so that grows with
+  the cube of the rate's fall below its peak.
+- Polling a silent connection every third of a round trip was meant to let the sender's RACK find a lost retransmission. Three pairs of runs
+  skipped 74, 52 and 36 segments with it, and 70, 38 and 47 without. It was removed.
+- Ranges of 32 or 16 packets, requests twice as early, copies in pieces of 14 or 27, no limit on unsent bytes, and `TCP_RTO_MAX_MS` with
+  `TCP_RTO_MIN_US` changed nothing beyond noise.
+- While the benchmark's machine lacked CPU time, most jobs were late, the viewers copied most of them, and 70% were skipped. Copies now have a budget.
+
+## The audit of switches
+
+`browser_switches` reported that Firefox missed 1.3 s, and eight `recovery` violations. Both were the checker's errors. It counted a viewer's 5 s
+from the browser's launch, of which Firefox took 3.2 s; the page played 2.9 s after its first event. And it held each visit of a stream to account for
+failures before that visit. Exempting those failures would have left the scenario's kill just before a switch unchecked, so they count from the visit's first
+played segment instead.

@@ -1,0 +1,66 @@
+#include "fetch/reliable/reliable_job_monitor.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace braidcast {
+
+TimePoint find_due_time(const FetchState& state, const Path& path, const PendingJob& job) {
+  if (job.part_index == kCommitPartIndex) return kNever;
+  const TimePoint known_time = find_download(state.subscription.downloads, job.segment)->get_known_time(job.part_index);
+  return std::min(std::max(known_time, job.send_time + path.get_rtt()), job.first_arrival_time);
+}
+
+TimePoint find_first_due_time(const FetchState& state, const Path& path) {
+  TimePoint time = kNever;
+  for (const PendingJob& job : path.get_jobs()) time = std::min(time, find_due_time(state, path, job));
+  return time;
+}
+
+TimePoint ReliableJobMonitor::find_next_timeout() const {
+  TimePoint timeout = kNever;
+  for (const auto& path : get_state().paths) {
+    for (const PendingJob& job : path->get_jobs()) timeout = std::min(timeout, job.deadline);
+  }
+  return timeout;
+}
+
+void ReliableJobMonitor::update_estimates(TimePoint now, std::uint64_t packet_count, Paths& paths) {
+  TimePoint due_time = kNever;
+  for (auto& path : paths) {
+    due_time = std::min(due_time, find_first_due_time(get_state(), *path));
+    if (path->is_reliable()) path->get_liveness().set_answer_delay(delivery_.get_max_stall(path->get_rtt()));
+  }
+  delivery_.update_rate(now, packet_count, due_time);
+}
+
+bool ReliableJobMonitor::try_finish_job(TimePoint now, Path& path, PendingJob& job, Downloads& downloads) {
+  Download& download = *find_download(downloads, job.segment);
+  if (job.part_index == kCommitPartIndex) return download.has_commit() || now >= job.deadline;
+  job.packets &= make_position_mask(job.part_index, download.get_packet_count());
+  job.received &= job.packets;
+  if (job.packets == 0) return true;
+  const bool is_sent = job.received == job.packets || job.sent_report_time != kNever;
+  const bool is_needed = (job.packets & ~download.get_part(job.part_index).get_stored_mask()) != 0;
+  if (!is_sent && is_needed && now < job.deadline) return false;
+  if (!is_sent) {
+    path.cancel_job(job);
+    path.schedule_request();
+  }
+  const TimePoint due_time = find_due_time(get_state(), path, job);
+  // A copy that its original has overtaken says nothing about its sender.
+  if (due_time == kNever || job.spans_pause || (!is_sent && !job.is_copied)) return true;
+
+  path.get_reputation().record_job_end(job);
+  if (is_sent) {
+    record_sent_job(now, path, job);
+    download.sent_count += std::popcount(job.packets);
+    if (job.received != 0) delivery_.add_job_delay(job.last_arrival_time - due_time);
+  } else {
+    delivery_.add_job_delay(now - due_time);
+    path.get_liveness().record_overtaken_job(now);
+  }
+  return true;
+}
+
+}  // namespace braidcast
