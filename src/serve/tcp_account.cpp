@@ -7,8 +7,8 @@ namespace braidcast {
 namespace {
 
 // A crowd is admitted before its loss is known, so a new connection counts as one of the worst supported links.
-constexpr double kInitialLoss = 0.1;
-constexpr DataSize kInitialLossWeight{200'000};
+constexpr DataSize kInitialSentSize{200'000};
+constexpr DataSize kInitialRetransmittedSize{20'000};
 // A worse connection must not be able to reserve the whole cap.
 constexpr double kMaxLoss = 0.2;
 constexpr Duration kMaxRtt = 400ms;
@@ -38,7 +38,7 @@ DataSize TcpAccount::take_unpaced_size() {
 
 double TcpAccount::compute_overhead_ratio() const {
   const double loss =
-      (state_.retransmitted_size + kInitialLossWeight * kInitialLoss) / (state_.sent_ip_size + kInitialLossWeight);
+      (state_.retransmitted_size + kInitialRetransmittedSize) / (state_.sent_ip_size + kInitialSentSize);
   const double queue_ratio = to_seconds(std::min(state_.min_rtt, kMaxRtt) + kQueueDelay);
   return (1 + queue_ratio) / (1 - std::min(loss, kMaxLoss)) * state_.ip_size_ratio - 1;
 }

@@ -10,13 +10,13 @@ namespace {
 
 // A job waits for this fraction of its time, unless the copy would then have fewer than this many mean job durations.
 constexpr double kMaxWaitFraction = 0.4;
-constexpr double kCopyDurationCount = 2.2;
+constexpr double kCopyDurationCount = 2.8;
 // However near its deadline, it waits for this fraction of the mean delay, and a margin.
-constexpr double kMinWaitDelayFraction = 0.7;
+constexpr double kMinWaitDelayFraction = 0.4;
 constexpr Duration kMinWaitMargin = 100ms;
-constexpr int kLastCopyDurationCount = 2;  // With fewer mean job durations left, no further copy could follow.
+constexpr int kLastCopyDurationCount = 3;  // With fewer mean job durations left, no further copy could follow.
 // Of the stream. If more is late, the connections are too slow, and copies would keep them so.
-constexpr Duration kMaxCopiedDuration = 300ms;
+constexpr Duration kMaxCopiedDuration = 500ms;
 constexpr int kPresumedPartCount = 2;
 
 // From a request until its last packet, on average.

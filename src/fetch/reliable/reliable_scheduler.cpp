@@ -159,7 +159,7 @@ PacketMask ReliableScheduler::assign_job(TimePoint now, PendingJob job, PacketMa
   RateAllocation shortest;
   Turn turn;
   for (const auto* next = candidates.begin(); next != candidates.end() && turn.start_time > job.send_time;) {
-    const double max_length = get_queue_length(*next) + range_size / 2.0;
+    const double max_length = get_queue_length(*next) + kMinRangeSize;
     for (; next != candidates.end() && get_queue_length(*next) <= max_length; ++next) shortest.push_back(*next);
     turn = rotation_.select_turn(state_, shortest, job.send_time);
   }

@@ -10,7 +10,7 @@ namespace {
 constexpr double kInitialRateFraction = 0.8;
 constexpr double kContinuedRateFactor = 1.3;
 // A new viewer loses nothing by starting a segment later, and does not know its loss yet.
-constexpr int kStartupRttCount = 5;
+constexpr int kStartupRttCount = 7;
 // On a limited link, the connections' shares are unequal, so the last job ends well after the mean.
 constexpr Duration kLimitedLinkReserve = 600ms;
 // A link with less queued beyond its round trip is about to idle. It then gets a segment with this much ingest left.

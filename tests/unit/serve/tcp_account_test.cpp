@@ -87,7 +87,7 @@ TEST(TcpAccountTest, NoSecondExceedsTheCapWhenLossyConnectionsReturnFromOutagesB
   for (auto start = packet_counts.begin(); start + 1000 <= packet_counts.end(); ++start)
     max_count = std::max(max_count, std::reduce(start, start + 1000));
   EXPECT_LE(kMaxIpPacketSize * max_count, kCap * 1s);
-  EXPECT_GT(kMaxIpPacketSize * std::reduce(packet_counts.begin(), packet_counts.end()), kCap * 30s * 0.85);
+  EXPECT_GT(kMaxIpPacketSize * std::reduce(packet_counts.begin(), packet_counts.end()), kCap * 0.85 * 30s);
 }
 
 TEST(TcpAccountTest, OverheadFallsFromTheWorstLinksToTheMeasuredOne) {
