@@ -4,7 +4,7 @@ import globals from 'globals';
 
 export default [
   js.configs.recommended,
-  { languageOptions: { globals: { ...globals.browser, Hls: 'readonly', mpegts: 'readonly' } } },
+  { languageOptions: { globals: { ...globals.browser } } },
   { files: ['scripts/*.js', 'tests/browser/*.js'], languageOptions: { globals: globals.node } },
   { files: ['**/*.html'], plugins: { html } },
 ];

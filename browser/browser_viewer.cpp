@@ -34,7 +34,8 @@ ViewerConfig make_viewer_config(const Json& options) {
   ViewerConfig config{.token = parse_viewer_token(options.at("token").get<std::string>()),
                       .entropy = generate_secret(),
                       .has_sessions = true,
-                      .outlives_stream = true};
+                      .outlives_stream = true,
+                      .releases_early = true};
   const auto& live_delay = options.at("live_delay_ms");
   set_live_delay(config, live_delay == "auto" ? kAutomaticLiveDelayMs : live_delay.get<int>());
   if (options.contains("stream")) config.token = select_stream(config.token, options.at("stream").get<std::string>());
@@ -84,7 +85,6 @@ void BrowserViewer::switch_stream(std::string_view name) {
 Duration BrowserViewer::process_timeouts() {
   const TimePoint now = read_clock();
   if (viewer_.get_next_timeout() <= now) viewer_.process_timeouts(now);
-  if (output_) output_->post_preview(viewer_);
   if (status_time_ <= now) post_status(now);
   return std::min(viewer_.get_next_timeout(), status_time_) - read_clock();
 }

@@ -38,37 +38,27 @@ void StreamOutput::handle_event(const Event& event) {
   }
 }
 
-PlayerSegment StreamOutput::make_player_segment(const Segment& segment) const {
-  const auto media = std::make_shared<Bytes>();
-  decrypt_segment(segment, content_secret_, *media);
-  return {segment.commit.descriptor.segment, media, segment.commit.flags, false, segment.commit.duration};
-}
-
-void StreamOutput::post_preview(Viewer& viewer) {
-  if (has_picture_) return;
-  const std::optional<Segment> segment = viewer.find_preview_segment();
-  if (!segment) return;
-  has_picture_ = true;
-  // A copy of the feed, which must get each segment once.
-  post_json({{"type", "preview"}}, BrowserFeed(feed_).make_record(make_player_segment(*segment)));
+void StreamOutput::post_preroll(const PlayedEvent& event) {
+  const PlayerSegment segment = make_player_segment(event, content_secret_);
+  post_json({{"type", "preroll"}}, feed_.make_record(segment, read_clock()));
 }
 
 void StreamOutput::play_segment(const PlayedEvent& event) {
-  PlayerSegment segment = make_player_segment(event.segment);
+  if (event.is_preroll) return post_preroll(event);
+  PlayerSegment segment = make_player_segment(event, content_secret_);
   const std::string digest = omits_digests_ ? "" : format_hex(compute_sha256(*segment.media));
   if (const auto reason = release_gate_.check_segment(read_clock(), event)) {
     post_gap(make_exact_gap(segment.duration));
     return post_skip({segment.number, *reason, segment.duration});
   }
   status_tracker_.record_play(read_clock());
-  has_picture_ = true;
   segment.follows_gap = event.follows_gap || release_gate_.follows_skip();
   post_json({{"type", "played"},
              {"segment", segment.number},
              {"size_bytes", segment.media->size()},
              {"sha256", digest},
              {"requiredSegmentCount", release_gate_.get_required_segment_count()}},
-            feed_.make_record(segment));
+            feed_.make_record(segment, read_clock()));
 }
 
 void StreamOutput::post_skip(const SkippedEvent& event) {

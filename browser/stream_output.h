@@ -15,14 +15,12 @@ class StreamOutput {
 
   // Ignores the events that are not about the stream's media.
   void handle_event(const Event& event);
-  // Posts the first segment before it is due, if `viewer` has it.
-  void post_preview(Viewer& viewer);
   StreamState update_state(TimePoint now, const ViewerStatistics& statistics) {
     return status_tracker_.update_status(now, statistics).state;
   }
 
  private:
-  [[nodiscard]] PlayerSegment make_player_segment(const Segment& segment) const;
+  void post_preroll(const PlayedEvent& event);
   void play_segment(const PlayedEvent& event);
   void post_skip(const SkippedEvent& event);
 
@@ -31,7 +29,6 @@ class StreamOutput {
   ReleaseGate release_gate_;
   BrowserFeed feed_;
   StreamStatusTracker status_tracker_;
-  bool has_picture_ = false;
 };
 
 }  // namespace braidcast

@@ -44,6 +44,24 @@ interface StreamEntry {
   is_live: boolean;
 }
 
+// Durations are in seconds.
+interface PlaylistSegment {
+  number: number;
+  url: string;
+  duration: number;
+  isBreak?: boolean;
+  isGap?: boolean;
+  programTimeMs?: number;
+}
+
+interface Playlist {
+  segments: PlaylistSegment[];
+  startIndex: number; // Of the segment at which a player joins.
+  startDuration: number; // From there to the end.
+  hasEnded: boolean;
+  unsupportedTag?: string;
+}
+
 interface SessionHandlers {
   handleMessage(address: string, message: Uint8Array): void;
   // Returns whether the viewer uses the session.
@@ -60,6 +78,3 @@ interface WebTransportDatagramDuplexStream {
 
 // A worker's.
 declare function postMessage(message: unknown, transfer: Transferable[]): void;
-
-type Hls = import('hls.js').default;
-declare var Hls: typeof import('hls.js').default;

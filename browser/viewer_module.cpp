@@ -1,12 +1,12 @@
 // The functions that the WebAssembly module exports. site/viewer_core.js is the other side of this interface.
 #include "browser_viewer.h"
-#include "media/outputs/entry_segment.h"
 #include "protocol/cdn_access.h"
 
 namespace braidcast {
 namespace {
 
 std::optional<BrowserViewer> instance;
+std::optional<BrowserFeed> hls_feed;
 Bytes input;
 std::vector<Endpoint> sources;
 
@@ -63,20 +63,17 @@ std::string get_input_text() { return {input.begin(), input.end()}; }
   return to_milliseconds(instance->process_timeouts());
 }
 
-// The input is an HLS media segment with H.264 in `pid`. If that starts with parameter sets but no IDR picture, posts
-// its replacement. It needs no viewer. With `hides_seek_point`, a seek decodes from an earlier keyframe.
-[[clang::export_name("adaptSegment")]] void adapt_segment(std::uint16_t pid, bool starts_decoder,
-                                                          bool hides_seek_point) {
-  const ElementaryStream video{pid, StreamKind::kH264Video};
-  if (input.size() % kTsPacketSize != 0 || find_picture_format(input, video).empty()) return;
-  const auto [media, entry_media] = adapt_keyframe_segment(input, video, !hides_seek_point);
-  if (entry_media.empty()) return;
-  // hls.js needs no PCR, and would take the stuffing of its packets for a payload.
-  Bytes output;
-  visit_packets(starts_decoder ? entry_media : media, [&](TsPacket packet) {
-    if (!packet.get_payload().empty()) append_bytes(output, packet.get_bytes());
-  });
-  post_json(Json::object(), output);
+// The input is a JSON array with the names of the video codecs. This and the next need no viewer.
+[[clang::export_name("startDemuxer")]] void start_demuxer() {
+  hls_feed.emplace(Json::parse(input).get<std::vector<std::string>>());
+}
+
+// The input is an HLS media segment. Posts its record.
+[[clang::export_name("demuxSegment")]] void demux_segment(double duration_ms, bool is_break, bool is_end) {
+  const PlayerSegment segment{.media = std::make_shared<Bytes>(std::move(input)),
+                              .flags = {.is_discontinuity = is_break, .is_end_of_stream = is_end},
+                              .duration = from_milliseconds(duration_ms)};
+  post_json(Json::object(), hls_feed->make_record(segment, {}));
 }
 
 // The input is a token. Posts the credential as a message, and needs no viewer.

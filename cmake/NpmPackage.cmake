@@ -18,11 +18,6 @@ function(fetch_npm_file path_variable name version expected_sha256 file)
   set(${path_variable} ${CMAKE_CURRENT_BINARY_DIR}/package/${file} PARENT_SCOPE)
 endfunction()
 
-macro(fetch_mpegts_js path_variable)
-  fetch_npm_file(${path_variable} mpegts.js 1.8.2 fc0632083671b7a5ee03fd80e479bdf9f20f41015b957969aaf86703fb1c7bc0
-                 dist/mpegts.js)
-endmacro()
-
 macro(fetch_hls_js path_variable)
   fetch_npm_file(${path_variable} hls.js 1.7.5 abcddc768851c45d70afb3edade9b3e5a2307e2d8380232446b0d51073e1a14e
                  dist/hls.light.min.js)

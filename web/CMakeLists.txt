@@ -1,10 +1,7 @@
 # Embeds the player page in the executable.
-include(${PROJECT_SOURCE_DIR}/cmake/NpmPackage.cmake)
-fetch_mpegts_js(mpegts_js_path)
-
 file(GLOB assets CONFIGURE_DEPENDS *.html *.css *.js *.svg)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${assets})
-foreach(asset ${assets} ${mpegts_js_path})
+foreach(asset ${assets})
   cmake_path(GET asset FILENAME name)
   file(READ ${asset} content HEX)
   string(REGEX REPLACE "(..)" "\\\\x\\1" content "${content}")

@@ -1,19 +1,33 @@
-// The codecs that mpegts.js can pass to a browser, by their names in a TrackSelection (src/media/outputs).
+// What this browser's Media Source Extensions can decode.
+
+// By the names of ElementaryStream (src/media/ts/program_tracker.h).
 /** @type {Record<string, string>} */
-const MIME_TYPES = {
-  'H.264': 'video/mp4; codecs="avc1.42E01E"',
-  'HEVC': 'video/mp4; codecs="hvc1.1.6.L93.B0"',
-  'AV1': 'video/mp4; codecs="av01.0.05M.08"',
-  'AAC': 'audio/mp4; codecs="mp4a.40.2"',
-  'AAC LATM': 'audio/mp4; codecs="mp4a.40.2"',
-  'MP3': 'audio/mpeg',
-  'AC-3': 'audio/mp4; codecs="ac-3"',
-  'E-AC-3': 'audio/mp4; codecs="ec-3"',
-  'Opus': 'audio/mp4; codecs="opus"',
-};
+const VIDEO_CODECS = { 'H.264': 'avc1.42E01E', 'HEVC': 'hvc1.1.6.L93.B0' };
+// Chromium takes MP3 only without a container.
+export const RAW_MP3_TYPE = 'audio/mpeg';
+
+/** @type {WeakMap<TrackFormat, string | undefined>} */
+const mediaTypes = new WeakMap();
+
+// An iPhone has only the second, and before iOS 17.1 neither.
+export function getMediaSourceClass() {
+  return window.MediaSource ?? window.ManagedMediaSource;
+}
 
 // The names to construct a BrowserFeed with. There are none in a browser without Media Source Extensions.
 export function listSupportedCodecs() {
-  const source = window.MediaSource ?? window.ManagedMediaSource;
-  return Object.keys(MIME_TYPES).filter((name) => source?.isTypeSupported(MIME_TYPES[name]));
+  return Object.keys(VIDEO_CODECS).filter((name) => getMediaSourceClass()?.isTypeSupported(`video/mp4; codecs="${VIDEO_CODECS[name]}"`));
+}
+
+/**
+ * Returns the type of a SourceBuffer for `format`, if the browser has one.
+ * @param {TrackFormat} format
+ */
+export function findMediaType(format) {
+  if (!mediaTypes.has(format)) {
+    const types = [`${format.width ? 'video' : 'audio'}/mp4; codecs="${format.codec}"`];
+    if (format.codec === 'mp3') types.push(RAW_MP3_TYPE);
+    mediaTypes.set(format, types.find((type) => getMediaSourceClass().isTypeSupported(type)));
+  }
+  return mediaTypes.get(format);
 }

@@ -127,8 +127,7 @@ export function renderStatistics(statistics, player) {
   const { segments = [] } = statistics;
   reconcileChildren(document.querySelector('#segments'), segments.map((segment) => [`${segment.segment}`, segment]),
                     () => document.createElement('li'), renderSegment);
-  const delay = statistics.playout_delay_ms / 1000 + player.margin;
-  setText('#delay', statistics.played_count && player.isPlaying ? `${delay.toFixed(1)} s` : '–');
+  setText('#delay', statistics.played_count && player.isPlaying ? `${player.delay.toFixed(1)} s` : '–');
   setText('#played', `${statistics.played_count ?? '–'}`);
   setText('#skipped', `${statistics.skipped_count ?? '–'}`);
   document.querySelector('#skipped').classList.toggle('has-skips', statistics.skipped_count > 0);

@@ -68,7 +68,15 @@ export class HttpSource {
       try {
         const response = await fetch(url, { signal: this.#segmentRequest.signal });
         this.#isRefused = response.status === 503;
-        if (response.ok) await readRecords(response.body, (record) => handleSegment(parseRecord(record)));
+        let isFirst = true;
+        if (response.ok) {
+          await readRecords(response.body, (record) => {
+            const segment = parseRecord(record);
+            segment.is_break ||= isFirst;
+            isFirst = false;
+            handleSegment(segment);
+          });
+        }
       } catch (error) {
         console.debug(error); // The statistics tell the user why.
       }

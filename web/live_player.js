@@ -1,86 +1,158 @@
-// Plays segments from any source in a video element. mpegts.js stalls when timestamps jump or tracks change, so each
-// break starts a new Transmuxer at the keyframe that follows it.
+// Plays segments from any source in a video element, live or from the recent past. See journal/media-path.md.
+//
+//   segments -> MediaTimeline -> MediaWriter -> element
+//            -> PresentationClock -> RateController
+//
+// The timeline keeps the frames, so after any failure of the element a new writer continues at the same position.
+// Positions and durations are in seconds.
 
-import { LatencyController, SEEK_MARGIN_S } from './latency_controller.js';
+import { AudioSelector } from './audio_selector.js';
 import { ListenerSet } from './listener_set.js';
-import { removeTrack } from './segment_record.js';
-import { Transmuxer } from './transmuxer.js';
+import { MediaTimeline, findLaterIndex } from './media_timeline.js';
+import { MediaWriter } from './media_writer.js';
+import { PresentationClock } from './presentation_clock.js';
+import { RateController } from './rate_controller.js';
 
-const CONTROL_INTERVAL_MS = 50;
-// The time for a segment to reach the browser's buffer.
-const APPEND_DURATION_MS = 60;
-const PROGRESS_TIMEOUT_MS = 700;
-// A segment and the largest margin have played by then. A picture that moves later was resumed after a pause.
-const MAX_APPEND_AGE_MS = 3000;
-// mpegts.js holds back up to three pictures, and a slide show has one in a segment.
-const MAX_UNPLAYED_SEGMENT_COUNT = 6;
-const MAX_RECENT_SEGMENT_COUNT = 16;
+const CONTROL_INTERVAL_MS = 40;
+// A live player that is further behind seeks. A fan's seek to within this of the live position returns to it.
+const MAX_LATENESS = 1.5;
+// A seek aims this far beyond the live position, which advances meanwhile.
+const SEEK_DURATION = 0.08;
+const PROGRESS_TIMEOUT = 0.7;
+// Without progress although the media is there.
+const STALL_TIMEOUT = 4;
+// A failure after this much playback counts as the first again.
+const RECOVERY_DURATION = 2;
+// Audio that is further behind the segment's end is replaced by silence, and delays nothing.
+const MAX_AUDIO_LAG = 1.5;
+const MAX_RECENT_SEGMENT_COUNT = 256;
+
+function readClock() {
+  return performance.now() / 1000;
+}
 
 export class LivePlayer {
   #video;
   #lastFrame;
+  #handleCue;
   #listeners = new ListenerSet();
   #intervalId;
-  /** @type {Transmuxer | null} */
-  #transmuxer = null;
-  /** @type {LatencyController | null} */
-  #controller = null;
-  #isContinuous = false; // The transmuxer has had every segment up to the latest.
-  #hasAudioFormatChanged = false; // Since the transmuxer started.
-  #isPreview = false; // The latest segment is not yet due.
-  /** @type {Segment[]} */
-  #recentSegments = []; // Since the latest keyframe.
-  #appendTime = 0;
-  #restartTime = 0;
-  #progress = { time: -Infinity, position: 0 };
-  #unplayedSegmentCount = 0;
+  #timeline = new MediaTimeline();
+  #clock = new PresentationClock();
+  #audioSelector = new AudioSelector(this.#timeline);
+  #rateController = new RateController();
+  /** @type {MediaWriter | null} */
+  #writer = null;
+  // poster: the element shows an old picture, because the live one has not arrived. ready: it starts when its picture is due.
+  /** @type {'poster' | 'ready' | 'started'} */
+  #phase = 'ready';
+  #hasUserPaused = false;
+  #position = 0; // The latest of the element.
+  #progressTime = -Infinity;
+  #stallTime = Infinity;
+  #failure = { count: 0, position: -Infinity };
+  #undecodableKeyframeCount = 0;
+  /** @type {number[]} */
+  #recentNumbers = [];
   /** @type {Partial<Segment>} */
-  latestSegment = {};
-  hasFailed = false; // Decoding failed, and nothing has played since.
+  #latestSegment = {};
+  isReplaying = false;
 
   /**
-   * `lastFrame` is a canvas that covers `video` while one transmuxer replaces another.
+   * `lastFrame` is a canvas that covers `video` while that has no picture. `handleCue` gets each SCTE-35 cue as it is played.
    * @param {HTMLVideoElement} video
-   * @param {HTMLCanvasElement} lastFrame
+   * @param {{lastFrame: HTMLCanvasElement, handleCue?: (cue: TimedCue) => void}} options
    */
-  constructor(video, lastFrame) {
+  constructor(video, { lastFrame, handleCue = () => {} }) {
     this.#video = video;
     this.#lastFrame = lastFrame;
-    this.#listeners.addListener(video, 'loadeddata', () => (lastFrame.hidden = true));
-    this.#listeners.addListener(video, 'error', () => this.#handleError(video.error?.message));
+    this.#handleCue = handleCue;
+    this.#listeners.addListener(video, 'loadeddata', () => (lastFrame.hidden ||= video.videoWidth > 0));
+    this.#listeners.addListener(video, 'error', () => video.error && this.#handleError(video.error.message));
+    for (const type of ['pause', 'play']) this.#listeners.addListener(video, type, () => (this.#hasUserPaused = this.isPaused && !video.error));
+    this.#listeners.addListener(video, 'seeking', () => this.#followSeek());
+    // A hidden tab's timers are late.
+    for (const type of ['loadedmetadata', 'seeked', 'play', 'waiting']) this.#listeners.addListener(video, type, () => this.#controlPlayback());
     this.#intervalId = setInterval(() => this.#controlPlayback(), CONTROL_INTERVAL_MS);
   }
 
-  destroy() {
+  /** @param {boolean} keepsPicture For the next player of the element. */
+  destroy(keepsPicture = false) {
     clearInterval(this.#intervalId);
     this.#listeners.removeListeners();
-    this.#destroyTransmuxer();
-    this.#lastFrame.hidden = true; // Another player may use the element.
+    this.#destroyWriter();
+    this.#lastFrame.hidden ||= !keepsPicture;
   }
 
   // By the user, or by a browser that refuses to start by itself.
   get isPaused() {
-    return Boolean(this.#controller?.hasStarted) && this.#video.paused;
+    return this.#phase === 'started' && this.#video.paused && !this.#video.ended;
   }
 
   get isPlaying() {
-    const now = performance.now();
-    return !this.isPaused && now - this.#progress.time < PROGRESS_TIMEOUT_MS && now - this.#appendTime < MAX_APPEND_AGE_MS;
+    const isCurrent = this.isReplaying || this.#livePosition < this.#timeline.end + (this.#timeline.hasEnded ? 0 : MAX_LATENESS);
+    return !this.isPaused && isCurrent && readClock() - this.#progressTime < PROGRESS_TIMEOUT;
   }
 
-  // The delay that the browser's buffer adds, in seconds.
-  get margin() {
-    return this.#controller?.margin ?? 0;
+  // Decoding has failed repeatedly, and nothing has played since.
+  get hasFailed() {
+    return this.#failure.count > 1 || this.#undecodableKeyframeCount > 1;
+  }
+
+  /** @returns {MediaDescription} */
+  get media() {
+    const { video_codec, unplayable_video, number } = this.#latestSegment;
+    return { hasSegment: number !== undefined, video_codec, unplayable_video, ...this.#audioSelector.describeAudio(this.#position) };
+  }
+
+  // From the publisher's input to the screen. For segments without presentation times, from the end of the latest.
+  get delay() {
+    return this.#clock.delay ? this.#clock.delay + this.#livePosition - this.#position : this.#timeline.end - this.#position;
+  }
+
+  get timeBehindLive() {
+    return Math.max(0, Math.min(this.#livePosition, this.#timeline.end) - this.#position);
+  }
+
+  // How far behind the live position a replay can start.
+  get replayDuration() {
+    return Math.max(0, Math.min(this.#livePosition, this.#timeline.end) - this.#timeline.start);
+  }
+
+  // Of the media that has arrived and is not yet live.
+  get scheduledDuration() {
+    return this.#timeline.end - this.#livePosition;
+  }
+
+  // When the present picture reached the publisher, in milliseconds of Unix time.
+  get programTimeMs() {
+    const segment = this.#timeline.findSegment(this.#position);
+    return segment?.programTimeMs === undefined ? undefined : Math.round(segment.programTimeMs + 1000 * (this.#position - segment.time));
+  }
+
+  get audioTracks() {
+    const selected = this.#audioSelector.selectTrack(this.#position);
+    return this.#audioSelector.listTracks(this.#position).map(({ id, language }) => ({ id, language, is_selected: id === selected?.id }));
+  }
+
+  /** @param {AudioPreference} preference */
+  setAudioPreference(preference) {
+    const previous = this.#audioSelector.selectTrack(this.#position);
+    this.#audioSelector.preference = preference;
+    if (this.#audioSelector.selectTrack(this.#position) !== previous) this.#writer?.seekTo(this.#writer.position);
+  }
+
+  /** @param {number} duration 0 returns to the live position. */
+  seekBehindLive(duration) {
+    if (this.#timeline.end > 0) this.#seekTo(Math.min(this.#livePosition, this.#timeline.end) - duration);
   }
 
   /**
-   * Shows the first picture of `segment`, which starts with a keyframe, until the first call of appendSegment.
-   * @param {Segment} segment
+   * For segments without presentation times: moves the live position forward.
+   * @param {number} duration Of the media that is left after it.
    */
-  showPreview(segment) {
-    this.appendSegment(segment);
-    this.#isPreview = true;
-    this.#controlPlayback();
+  limitScheduledDuration(duration) {
+    this.#clock.setLivePosition(readClock(), Math.max(this.#livePosition, this.#timeline.end - duration));
   }
 
   /**
@@ -88,94 +160,206 @@ export class LivePlayer {
    * @param {Segment} segment
    */
   appendSegment(segment) {
-    if (this.#isPreview) {
-      this.#isPreview = false;
-      this.#appendTime = performance.now();
-      this.#isContinuous &&= segment.number === this.latestSegment.number;
+    if (this.#recentNumbers.includes(segment.number)) return; // Its source has reconnected.
+    this.#recentNumbers = [...this.#recentNumbers.slice(-MAX_RECENT_SEGMENT_COUNT), segment.number];
+    const timeline = this.#timeline;
+    const previousEnd = timeline.playableEnd;
+    const followsEnd = timeline.hasEnded;
+    const placement = timeline.appendSegment(segment);
+    if (segment.duration_ms > 0) this.#latestSegment = segment;
+    if (placement) {
+      if (segment.video_frames.length > 0) this.#undecodableKeyframeCount = 0;
+      else if (segment.starts_with_keyframe && segment.video_codec) ++this.#undecodableKeyframeCount;
+      this.#updateClock(segment, placement, previousEnd);
+      if (followsEnd && this.#video.ended) this.#destroyWriter();
     }
-    if (this.#recentSegments.some(({ number }) => number === segment.number)) return; // Its source has reconnected.
-    this.latestSegment = segment;
-    this.#appendTime = performance.now();
-    if (segment.starts_with_keyframe || segment.is_break || this.#recentSegments.length >= MAX_RECENT_SEGMENT_COUNT) {
-      this.#recentSegments = [];
-    }
-    // The new decoder needs the pictures since the keyframe, but must not get their sound.
-    if (segment.changes_audio_format) {
-      this.#hasAudioFormatChanged = true;
-      this.#recentSegments = this.#recentSegments.map((each) => removeTrack(each, segment.audio_pid));
-    }
-    if (segment.starts_with_keyframe || this.#recentSegments.length > 0) this.#recentSegments.push(segment);
-    if (!this.#isContinuous) return;
-
-    // Until a new decoder can start, the old one continues with the new audio format.
-    const replacesDecoder = this.#hasAudioFormatChanged && this.#recentSegments[0]?.can_start_decoder;
-    // A paused element gets nothing, since its buffer would overflow. It continues from the live edge.
-    if (segment.is_break || replacesDecoder || this.isPaused) {
-      const remaining = this.isPlaying ? Math.min(this.#controller.getBufferedDuration(), SEEK_MARGIN_S) : 0;
-      this.#restartTime = this.#appendTime + 1000 * remaining;
-      this.#isContinuous = false;
-    } else if (segment.has_frames && ++this.#unplayedSegmentCount > MAX_UNPLAYED_SEGMENT_COUNT) {
-      this.#handleError(`playback did not advance for ${MAX_UNPLAYED_SEGMENT_COUNT} segments`);
-      this.hasFailed = !document.hidden; // Browsers suspend silent video in a hidden tab.
-    } else {
-      if (segment.changes_audio_format) this.#transmuxer.resetAudioFormat(segment.audio_pid);
-      this.#transmuxer.appendMedia(segment.media);
-    }
+    this.#controlPlayback();
   }
 
-  #controlPlayback() {
-    const now = performance.now();
-    const video = this.#video;
-    if (!this.#isContinuous && !this.isPaused && now >= this.#restartTime && this.#recentSegments[0]?.media.length) {
-      this.#restartTransmuxer();
-    }
-    if (!video.paused && !video.seeking && video.currentTime > this.#progress.position) {
-      this.#progress.time = now;
-      this.#unplayedSegmentCount = 0;
-      this.hasFailed = false;
-    }
-    if (!this.#isPreview && now - this.#appendTime >= APPEND_DURATION_MS) {
-      this.#controller?.controlLatency(this.#appendTime - this.latestSegment.age_ms);
-    }
-    this.#progress.position = video.currentTime;
-  }
-
-  #restartTransmuxer() {
-    this.#destroyTransmuxer();
-    const transmuxer = new Transmuxer(this.#video, (message) => {
-      if (this.#transmuxer === transmuxer) this.#handleError(message);
-    });
-    this.#transmuxer = transmuxer;
-    const [first, ...others] = this.#recentSegments;
-    this.#controller = new LatencyController(this.#video, first.entry_size ? () => (this.#isContinuous = false) : null);
-    this.#isContinuous = true;
-    this.#hasAudioFormatChanged = false;
-    this.#unplayedSegmentCount = 0;
-    transmuxer.appendMedia(first.entryMedia);
-    for (const segment of others) transmuxer.appendMedia(segment.media);
-  }
-
-  #destroyTransmuxer() {
-    if (!this.#transmuxer) return;
-    if (this.#video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA && this.#video.videoWidth > 0) {
-      this.#lastFrame.width = this.#video.videoWidth;
-      this.#lastFrame.height = this.#video.videoHeight;
-      this.#lastFrame.getContext('2d').drawImage(this.#video, 0, 0);
-      this.#lastFrame.hidden = false;
-    }
-    this.#transmuxer.destroy();
-    this.#transmuxer = this.#controller = null;
-    this.#isContinuous = false;
+  get #livePosition() {
+    return this.#clock.getLivePosition(readClock());
   }
 
   /**
-   * Playback starts again at the next keyframe.
-   * @param {string} message
+   * @param {Segment} segment
+   * @param {{start: number, isBreak: boolean}} placement
+   * @param {number} previousEnd
    */
+  #updateClock(segment, { start, isBreak }, previousEnd) {
+    const timeline = this.#timeline;
+    if (segment.presentationTime === undefined) {
+      // Playback continues where it has stalled.
+      const isContinued = this.#livePosition > -Infinity && this.#livePosition < previousEnd;
+      if (!isContinued) this.#clock.setLivePosition(readClock(), previousEnd);
+      return;
+    }
+    const end = start + segment.duration_ms / 1000;
+    const audioLag = end - timeline.audioEnd;
+    const lag = Math.max(end - timeline.playableEnd, audioLag < MAX_AUDIO_LAG ? audioLag : 0);
+    this.#clock.recordSegment(readClock(), {
+      start,
+      isBreak,
+      lag: segment.video_frames.length > 0 || !segment.video_codec ? Math.min(lag, segment.live_delay_ms / 1000) : 0,
+      presentationTime: segment.presentationTime / 1000,
+      liveDelay: segment.live_delay_ms / 1000,
+      isPreroll: segment.isPreroll,
+    });
+  }
+
+  // Follows a seek by the browser's own controls or by the embedding page.
+  #followSeek() {
+    const { currentTime } = this.#video;
+    if (this.#writer && Math.abs(currentTime - this.#writer.requestedPosition) > 0.001) {
+      this.#failure.count = 0;
+      // A call of play() after the end seeks to the start, which nobody has asked to see again.
+      const isRewind = this.#timeline.hasEnded && this.#position > this.#timeline.end - 0.1 && currentTime <= this.#timeline.start;
+      this.#seekTo(isRewind ? Infinity : currentTime);
+    }
+  }
+
+  /** @param {number} position */
+  #seekTo(position) {
+    const livePosition = Math.min(this.#livePosition + SEEK_DURATION, this.#timeline.end);
+    this.isReplaying = position < livePosition - MAX_LATENESS;
+    this.#position = Math.max(this.#timeline.start, this.isReplaying ? position : livePosition);
+    this.#stallTime = Infinity;
+    this.#rateController.resetErrors();
+    if (this.#writer && this.#hasRightTracks()) this.#writer.seekTo(this.#position);
+    else this.#startWriter();
+  }
+
+  #selectTracks() {
+    return { hasVideo: this.#timeline.hasVideo(this.#position), hasAudio: this.#audioSelector.hasAudio(this.#position) };
+  }
+
+  // An audio track that is no longer needed gets silence.
+  #hasRightTracks() {
+    const { hasVideo, hasAudio } = this.#selectTracks();
+    return hasVideo === this.#writer.tracks.hasVideo && (!hasAudio || this.#writer.tracks.hasAudio);
+  }
+
+  #startWriter() {
+    this.#destroyWriter();
+    const tracks = this.#selectTracks();
+    // Audio that starts shortly before the first keyframe waits for it.
+    const awaitsVideo = !tracks.hasVideo && this.#latestSegment.video_codec && this.#timeline.keyframes.length === 0;
+    if (!(tracks.hasVideo || (tracks.hasAudio && this.#timeline.audioEnd > 0 && !awaitsVideo))) return;
+    const writer = this.#writer = new MediaWriter(this.#video, this.#timeline, this.#audioSelector, tracks, (message) => {
+      setTimeout(() => writer === this.#writer && this.#handleError(message));
+    });
+    writer.seekTo(this.#position);
+  }
+
+  #destroyWriter() {
+    const video = this.#video;
+    if (!this.#writer) return;
+    if (video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA && video.videoWidth > 0) {
+      this.#lastFrame.width = video.videoWidth;
+      this.#lastFrame.height = video.videoHeight;
+      this.#lastFrame.getContext('2d').drawImage(video, 0, 0);
+      this.#lastFrame.hidden = false;
+    }
+    if (!this.isPaused) this.#phase = 'ready';
+    this.#stallTime = Infinity;
+    this.#writer.destroy();
+    this.#writer = null;
+  }
+
+  #controlPlayback() {
+    if (this.#timeline.end === 0) return;
+    if (this.#writer) this.#recordProgress();
+    if (!this.#writer) this.#resumePlayback();
+    else if (this.#phase !== 'started') this.#startWhenDue();
+    else if (!this.isPaused) this.#followLivePosition();
+    this.#writer?.writeSamples();
+  }
+
+  #recordProgress() {
+    const previousPosition = this.#position;
+    // The `seeking` event may be yet to come.
+    if (this.#video.seeking) return;
+    this.#position = this.#writer.position;
+    if (this.#video.paused || this.#writer.isSeeking || this.#position <= previousPosition + 0.002) return;
+    this.#progressTime = readClock();
+    this.#stallTime = Infinity;
+    if (this.#position > this.#failure.position + RECOVERY_DURATION) this.#failure.count = 0;
+    const { cues } = this.#timeline;
+    for (const cue of cues.slice(findLaterIndex(cues, previousPosition), findLaterIndex(cues, this.#position))) this.#handleCue(cue);
+  }
+
+  // At the start, and after a failure. A second failure at one position shows that the media there is damaged.
+  #resumePlayback() {
+    const timeline = this.#timeline;
+    let position = this.isReplaying ? this.#position : this.#livePosition + SEEK_DURATION;
+    if (this.#failure.count > 1 && timeline.hasVideo(position)) {
+      const keyframe = timeline.keyframes[findLaterIndex(timeline.keyframes, this.#failure.position)];
+      if (!keyframe) return;
+      position = Math.max(position, keyframe.time);
+    } else if (this.#failure.count > 0 && position > timeline.playableEnd) {
+      return;
+    }
+    if (this.#phase === 'ready' && position > timeline.playableEnd) {
+      this.#phase = 'poster';
+      position = timeline.findKeyframe(Infinity)?.time ?? timeline.start;
+    }
+    this.#position = Math.max(timeline.start, position);
+    this.#startWriter();
+    if (!this.#writer && this.#phase === 'poster') this.#phase = 'ready';
+  }
+
+  #startWhenDue() {
+    if (this.#phase === 'poster') {
+      if (this.#livePosition + SEEK_DURATION > this.#timeline.playableEnd) return;
+      this.#phase = 'ready';
+      this.seekBehindLive(0);
+    }
+    if (!this.#writer || !(this.isReplaying || this.#livePosition + SEEK_DURATION >= this.#position - 0.01)) return;
+    this.#phase = 'started';
+    this.#video.play().catch(() => {}); // If the browser refuses to start by itself, the player is paused.
+  }
+
+  #followLivePosition() {
+    const timeline = this.#timeline;
+    const video = this.#video;
+    const now = readClock();
+    const lateness = Math.min(this.#livePosition, timeline.end) - this.#position;
+    if (lateness < MAX_LATENESS && !this.#writer.isSeeking) this.isReplaying = false;
+    // A slow decoder must be allowed to complete a seek.
+    const isBehind = this.isReplaying ? this.#position < timeline.start - MAX_LATENESS : lateness > MAX_LATENESS && !this.#writer.isSeeking;
+    if (isBehind) return this.#seekTo(this.isReplaying ? timeline.start : Infinity);
+    if (!this.#hasRightTracks()) return this.#startWriter();
+
+    if (!this.isReplaying && this.#progressTime > now - 0.1) this.#rateController.recordError(this.#livePosition - this.#position);
+    else this.#rateController.resetErrors();
+    // A fan may change the speed of a replay.
+    if (video.playbackRate !== this.#rateController.rate && !this.isReplaying) video.playbackRate = this.#rateController.rate;
+
+    const lacksMedia = timeline.playableEnd < this.#position + 1 || document.hidden; // Browsers suspend silent video there.
+    this.#stallTime = lacksMedia ? Infinity : Math.min(this.#stallTime, now);
+    if (now - this.#stallTime > STALL_TIMEOUT) this.#handleError(`playback did not advance for ${STALL_TIMEOUT} s`);
+    else if (now - this.#stallTime > 0.2 && !this.#writer.isSeeking) this.#jumpOverHole();
+  }
+
+  // Pictures can be missing before a keyframe.
+  #jumpOverHole() {
+    const { buffered } = this.#video;
+    const start = Array.from({ length: buffered.length }, (_, index) => buffered.start(index)).find((time) => time > this.#position);
+    if (start === undefined) return;
+    this.#position = start;
+    this.#writer.seekTo(start);
+  }
+
+  /** @param {string} message */
   #handleError(message) {
+    if (!this.#writer) return;
     console.warn(`Playback failed: ${message}`);
-    this.hasFailed = true;
-    this.#recentSegments = [];
-    this.#destroyTransmuxer();
+    const { tracks, audioTime } = this.#writer;
+    // Not every browser says which decoder has failed.
+    const isAudioError = /audio/i.test(message) && this.#audioSelector.selectTrack(audioTime) !== undefined;
+    if (isAudioError || this.#failure.count > 1 || !tracks.hasVideo) this.#audioSelector.suspendAudio(audioTime);
+    if (!isAudioError) this.#failure = { count: this.#failure.count + 1, position: this.#position };
+    this.#destroyWriter();
+    // Chromium pauses an element that has failed.
+    if (!this.#hasUserPaused) this.#phase = 'ready';
   }
 }

@@ -6,7 +6,7 @@ import { LivePlayer } from './live_player.js';
 import { describePlayback } from './playback_state.js';
 
 const video = document.querySelector('video');
-const player = new LivePlayer(video, document.querySelector('#last-frame'));
+const player = new LivePlayer(video, { lastFrame: document.querySelector('#last-frame') });
 const codecs = listSupportedCodecs();
 
 /** @param {Statistics} status */
@@ -17,7 +17,7 @@ function renderPlayback(status) {
   setText('#notice', notice);
   renderFullscreenMessage(video, { label, message });
   document.getElementById('state').dataset.state = label;
-  const { video_codec: videoCodec, audio_codec: audioCodec } = player.latestSegment;
+  const { video_codec: videoCodec, audio_codec: audioCodec } = player.media;
   const size = video.videoWidth && `${video.videoWidth} × ${video.videoHeight}`;
   setText('#format', [size, videoCodec, audioCodec].filter(Boolean).join(' · '));
 }

@@ -74,12 +74,12 @@ function describeUnplayableTrack(kind, cause) {
 
 /**
  * Returns a `label` of a word or two, a `message` to show over the picture and a `notice` to show beside it. The last
- * two may be empty. `status` has a `state` and possibly `suggested_live_delay_ms`; `player` is a LivePlayer.
+ * two may be empty. `status` has a `state` and possibly `suggested_live_delay_ms`.
  * @param {Statistics} status
- * @param {import('./live_player.js').LivePlayer} player
+ * @param {Pick<import('./live_player.js').LivePlayer, 'media' | 'isPlaying' | 'isPaused' | 'isReplaying' | 'hasFailed'>} player
  */
 export function describePlayback(status, player) {
-  const { unplayable_video: unplayableVideo, unplayable_audio: unplayableAudio, ...segment } = player.latestSegment;
+  const { unplayable_video: unplayableVideo, unplayable_audio: unplayableAudio, ...segment } = player.media;
   const notice = unplayableAudio ? `No sound. ${describeUnplayableTrack('audio', unplayableAudio)}` : '';
   /**
    * @param {string} label
@@ -91,8 +91,9 @@ export function describePlayback(status, player) {
     const label = findAccessDenial(status.error) ? 'No access' : 'Disconnected';
     return describeState(label, `"braidcast watch" has stopped: ${status.error}.`);
   }
-  // Buffered media may outlast the stream, but says nothing about a source that is not there.
-  const isBuffered = player.isPlaying && ['ended', 'starting', 'skipping'].includes(status.state);
+  // The picture outlasts a failure of its source by the buffered media. A source that is gone is reported at once.
+  const isBuffered = player.isPlaying && !isAccessDenial(status.state) &&
+    (player.isReplaying || !['viewer_unresponsive', 'viewer_unreachable'].includes(status.state));
   if (status.state !== 'playing' && !isBuffered) {
     const { label, message } = describeStreamState(status.state);
     const delayMs = status.suggested_live_delay_ms;
@@ -103,11 +104,11 @@ export function describePlayback(status, player) {
     const remedy = cause === 'scrambled' ? '' : ' Use another player, such as mpv, or encode H.264 and AAC.';
     return describeState('Unsupported', describeUnplayableTrack(unplayableVideo ? 'video' : 'audio', cause) + remedy);
   }
-  if (segment.media && !segment.video_codec && !segment.audio_codec) {
+  if (segment.hasSegment && !segment.video_codec && !segment.audio_codec) {
     return describeState('No signal', 'The stream carries no video and no audio.');
   }
   if (player.isPaused) return describeState('Paused');
-  if (player.isPlaying) return describeState('Live', segment.video_codec ? '' : 'This stream has sound only.');
+  if (player.isPlaying) return describeState(player.isReplaying ? 'Replay' : 'Live', segment.video_codec ? '' : 'This stream has sound only.');
   if (player.hasFailed) {
     const codecs = [segment.video_codec, segment.audio_codec].filter(Boolean).join(' and ');
     return describeState('Cannot decode', `The stream arrives, but this browser cannot decode its ${codecs}. ` +

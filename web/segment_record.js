@@ -1,7 +1,11 @@
-// Parses the records that BrowserFeed (src/media/outputs/browser_feed.h) makes of played segments.
+// Parses the records that BrowserFeed (src/media/outputs/browser_feed.h) makes of segments.
 
 export const RECORD_HEADER_SIZE = 8;
-const PACKET_SIZE = 188;
+const MAX_FORMAT_COUNT = 256;
+
+// Equal formats are one object, so that a comparison of references finds a change.
+/** @type {Map<string, TrackFormat>} */
+const formats = new Map();
 
 /**
  * @param {Uint8Array} bytes
@@ -9,6 +13,14 @@ const PACKET_SIZE = 188;
  */
 function readSize(bytes, offset) {
   return new DataView(bytes.buffer, bytes.byteOffset).getUint32(offset);
+}
+
+/** @param {TrackFormat} format */
+function internFormat(format) {
+  const key = JSON.stringify(format);
+  if (formats.size > MAX_FORMAT_COUNT) formats.clear();
+  if (!formats.has(key)) formats.set(key, format);
+  return formats.get(key);
 }
 
 /**
@@ -20,37 +32,25 @@ export function getRecordSize(header) {
 }
 
 /**
- * Returns the segment for LivePlayer.appendSegment: the fields of the record's description, its `media`, and
- * the `entryMedia` that replaces it for a decoder that starts there.
+ * Returns the segment for LivePlayer.appendSegment.
  * @param {Uint8Array} record
+ * @param {number} creationTime Of the record, by performance.now.
+ * @returns {Segment}
  */
-export function parseRecord(record) {
-  const mediaOffset = RECORD_HEADER_SIZE + readSize(record, 0);
-  const description = JSON.parse(new TextDecoder().decode(record.subarray(RECORD_HEADER_SIZE, mediaOffset)));
-  const media = record.subarray(mediaOffset, record.length - description.entry_size);
-  return { ...description, media, entryMedia: description.entry_size ? record.subarray(-description.entry_size) : media };
-}
-
-/**
- * @param {Uint8Array} media
- * @param {number} pid
- */
-function removePackets(media, pid) {
-  const output = new Uint8Array(media.length);
-  let size = 0;
-  for (let offset = 0; offset < media.length; offset += PACKET_SIZE) {
-    if ((((media[offset + 1] & 0x1F) << 8) | media[offset + 2]) === pid) continue;
-    output.set(media.subarray(offset, offset + PACKET_SIZE), size);
-    size += PACKET_SIZE;
+export function parseRecord(record, creationTime = performance.now()) {
+  const dataOffset = RECORD_HEADER_SIZE + readSize(record, 0);
+  const segment = JSON.parse(new TextDecoder().decode(record.subarray(RECORD_HEADER_SIZE, dataOffset)));
+  const segmentFormats = segment.formats.map(internFormat);
+  /** @param {number[]} range */
+  const getData = ([start, end]) => record.subarray(dataOffset + start, dataOffset + end);
+  const audioFrames = segment.audio_tracks.flatMap((/** @type {AudioTrackSegment} */ track) => track.frames);
+  for (const frame of [...segment.video_frames_before_break, ...segment.video_frames, ...audioFrames]) {
+    frame.format = segmentFormats[frame.format];
+    frame.data = getData(frame.data);
+    frame.entry_data &&= getData(frame.entry_data);
+    frame.lead_in &&= frame.lead_in.map(getData);
   }
-  return output.subarray(0, size);
-}
-
-/**
- * Returns a copy of a result of parseRecord without the packets of `pid`.
- * @param {Segment} segment
- * @param {number} pid
- */
-export function removeTrack(segment, pid) {
-  return { ...segment, media: removePackets(segment.media, pid), entryMedia: removePackets(segment.entryMedia, pid) };
+  for (const cue of segment.cues) cue.data = getData(cue.data).slice();
+  if ('time_to_presentation_ms' in segment) segment.presentationTime = creationTime + segment.time_to_presentation_ms;
+  return segment;
 }

@@ -1,23 +1,93 @@
 // The data that the C++ viewer gives both pages.
 
-// See src/media/outputs/browser_feed.cpp and parseRecord.
+// This and the next four are from src/media/outputs/browser_feed.cpp and parseRecord. Times are in seconds.
 interface Segment {
   number: number;
-  starts_with_keyframe: boolean;
-  can_start_decoder: boolean;
-  is_break: boolean;
-  changes_audio_format: boolean;
-  audio_pid: number;
-  age_ms: number;
   duration_ms: number;
-  has_frames: boolean;
-  entry_size: number;
+  start_time: number | null; // Its first timestamp.
+  starts_with_keyframe: boolean;
+  is_break: boolean;
+  is_end: boolean;
   video_codec: string;
-  audio_codec: string;
   unplayable_video: string;
-  unplayable_audio: string;
-  media: Uint8Array;
-  entryMedia: Uint8Array;
+  video_frames_before_break: Frame[];
+  video_frames: Frame[];
+  audio_tracks: AudioTrackSegment[];
+  cues: SpliceCue[];
+  program_time_ms?: number;
+  live_delay_ms?: number;
+  presentationTime?: number; // In milliseconds of performance.now. HLS has none.
+  isPreroll?: boolean;
+}
+
+interface TrackFormat {
+  codec: string;
+  configuration: number[];
+  width: number;
+  height: number;
+  pixel_aspect_ratio: number[];
+  sample_rate: number;
+  channel_count: number;
+}
+
+interface Frame extends Sample {
+  entry_data?: Uint8Array;
+  lead_in?: Uint8Array[];
+  // MediaTimeline sets these.
+  startsDecoder?: boolean;
+  next?: Frame;
+}
+
+interface AudioTrackSegment {
+  id: number;
+  codec: string;
+  language: string;
+  is_active: boolean;
+  is_scrambled: boolean;
+  frames: Frame[];
+}
+
+interface SpliceCue {
+  data: Uint8Array;
+  time: number | null;
+  command_type: number;
+  event_id: number | null;
+  is_canceled: boolean;
+  is_out_of_network: boolean;
+  duration_s: number | null;
+}
+
+interface Sample {
+  data: Uint8Array;
+  format: TrackFormat;
+  time: number;
+  decode_time: number;
+  duration: number;
+  is_keyframe: boolean;
+}
+
+type TimedCue = SpliceCue & { time: number };
+type AudioTrackState = Omit<AudioTrackSegment, 'frames'> & { format?: TrackFormat };
+
+interface TimelineSegment {
+  time: number;
+  size: number;
+  tracks: AudioTrackState[];
+  programTimeMs?: number;
+}
+
+interface AudioPreference {
+  id?: number;
+  language?: string;
+}
+
+// A codec's name, or "scrambled", is unplayable if no other track of its kind can be played.
+interface MediaDescription {
+  hasSegment: boolean;
+  video_codec?: string;
+  audio_codec?: string;
+  unplayable_video?: string;
+  unplayable_audio?: string;
 }
 
 // This and the next two are from src/media/outputs/page_statistics.cpp.
@@ -55,7 +125,4 @@ interface PlaybackDescription {
   notice?: string;
 }
 
-// The declarations of mpegts.js omit the constructor of the class that custom loaders extend.
-type MpegtsLoader = import('mpegts.js').default.BaseLoader;
-declare var mpegts: typeof import('mpegts.js').default & { BaseLoader: new () => MpegtsLoader };
 declare var ManagedMediaSource: typeof MediaSource | undefined;

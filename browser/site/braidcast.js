@@ -5,7 +5,6 @@ import { GapAccumulator } from './gap_accumulator.js';
 import { HlsFallback } from './hls_fallback.js';
 import { ListenerSet } from './listener_set.js';
 import { LivePlayer } from './live_player.js';
-import './mpegts.js';
 import { OutageMonitor } from './outage_monitor.js';
 import { describePlayback, describeStreamState, findAccessDenial } from './playback_state.js';
 import { describePolicyViolation } from './policy_violation.js';
@@ -15,10 +14,10 @@ import { SourceSelector } from './source_selector.js';
 const STATUS_INTERVAL_MS = 200;
 // What a request that the page's policy has blocked looks like.
 const BLOCKED_LABELS = ['No connection', 'Disconnected', 'Buffering', 'Cannot decode'];
-const STREAM_EVENT_TYPES = ['status', 'preview', 'played', 'skipped', 'gap', 'ended'];
+const STREAM_EVENT_TYPES = ['status', 'preroll', 'played', 'skipped', 'gap', 'ended'];
 const MODULE_RETRY_DELAY_MS = 2000;
-// The worker releases a segment 200 ms before its deadline, and the element's buffer lasts 300 ms beyond that.
-const MAX_EVENT_DELAY_MS = 500;
+// After its presentation time, for a segment that has waited for this thread.
+const MAX_LATENESS_MS = 300;
 
 // Streaming compilation would depend on the web server's media type for this file.
 async function compileModule() {
@@ -54,9 +53,9 @@ export class BraidcastPlayer extends EventTarget {
   #switchCount = 0; // Of those that the worker was told of.
   #sourceSelector = new SourceSelector(performance.now());
   /** @type {LivePlayer | null} */
-  #livePlayer = null; // At most one of this and the next has the element.
+  #livePlayer = null;
   /** @type {HlsFallback | null} */
-  #fallback = null;
+  #fallback = null; // If there is one, it feeds `#livePlayer`, and the viewer does not.
   /** @type {Statistics} */
   #status = { state: 'connecting', senders: [] };
   /** @type {PlaybackDescription | null} */
@@ -195,6 +194,7 @@ export class BraidcastPlayer extends EventTarget {
   /** @param {ViewerEvent} event */
   #handleEvent({ type, record, postTime, token, requiredSegmentCount = 0, switchCount = this.#switchCount, ...detail }) {
     if (switchCount !== this.#switchCount && STREAM_EVENT_TYPES.includes(type)) return;
+    const creationTime = performance.now() - (Date.now() - postTime);
     switch (type) {
       case 'status':
         this.#status = /** @type {Statistics} */ (detail);
@@ -202,14 +202,14 @@ export class BraidcastPlayer extends EventTarget {
       case 'violation':
         this.#policyViolation ??= detail.message;
         return;
-      case 'preview':
-        if (!this.#hasPlayed) this.#livePlayer?.showPreview(parseRecord(record));
+      case 'preroll':
+        if (!this.#fallback) this.#livePlayer?.appendSegment({ ...parseRecord(record, creationTime), isPreroll: true });
         return;
       case 'gap':
         if (this.#hasPlayed || !this.#fallback) this.#gaps.addGap(detail.min_duration_ms, detail.max_duration_ms ?? Infinity);
         return;
       case 'played':
-        return this.#playSegment(parseRecord(record), Date.now() - postTime > MAX_EVENT_DELAY_MS, requiredSegmentCount, detail);
+        return this.#playSegment(parseRecord(record, creationTime), requiredSegmentCount, detail);
       case 'error':
         return this.#handleError(detail.message);
       case 'renewal':
@@ -233,11 +233,11 @@ export class BraidcastPlayer extends EventTarget {
 
   /**
    * @param {Segment} segment
-   * @param {boolean} isLate
    * @param {number} requiredSegmentCount Of those just before it, for decoding.
    * @param {object} detail
    */
-  #playSegment(segment, isLate, requiredSegmentCount, detail) {
+  #playSegment(segment, requiredSegmentCount, detail) {
+    const isLate = performance.now() > segment.presentationTime + MAX_LATENESS_MS;
     this.#sourceSelector.recordPlay(performance.now(), requiredSegmentCount === 0 && !isLate, this.#fallback?.motionState);
     this.#attachSource();
     if (this.#fallback) {
@@ -250,7 +250,7 @@ export class BraidcastPlayer extends EventTarget {
       const reason = isLate ? 'late' : 'no_keyframe';
       return this.#dispatchDetail('skipped', { segment: segment.number, reason, duration_ms: segment.duration_ms });
     }
-    segment.is_break ||= this.#playedCountSinceDrop === 0;
+    if (this.#playedCountSinceDrop === 0) Object.assign(segment, { is_break: true, video_frames_before_break: [] });
     this.#playedCountSinceDrop += 1;
     this.#hasPlayed = true;
     const gap = this.#gaps.takeGap(segment.number);
@@ -307,11 +307,16 @@ export class BraidcastPlayer extends EventTarget {
     const { hls_url: hlsUrl, stream, token } = this.#options;
     if (this.#sourceSelector.source === 'hls' && !this.#fallback) {
       this.#detachSource();
-      this.#fallback = new HlsFallback(this.#video, getPlaylistUrl(hlsUrl, stream), token, compileModule);
-    } else if (this.#sourceSelector.source === 'viewer' && !this.#livePlayer && this.#worker) {
+      this.#startLivePlayer();
+      this.#fallback = new HlsFallback(this.#video, this.#livePlayer, { url: getPlaylistUrl(hlsUrl, stream), token, loadModule: compileModule });
+    } else if (this.#sourceSelector.source === 'viewer' && (!this.#livePlayer || this.#fallback) && this.#worker) {
       this.#detachSource();
-      this.#livePlayer = new LivePlayer(this.#video, this.#lastFrame);
+      this.#startLivePlayer();
     }
+  }
+
+  #startLivePlayer() {
+    this.#livePlayer = new LivePlayer(this.#video, { lastFrame: this.#lastFrame });
   }
 
   #detachSource() {

@@ -120,16 +120,19 @@ export class ViewerCore {
     this.#exports = null;
   }
 
+  /** @param {string[]} codecs */
+  startDemuxer(codecs) {
+    this.#writeInput(encoder.encode(JSON.stringify(codecs)));
+    this.#exports.startDemuxer();
+  }
+
   /**
    * @param {Uint8Array} media
-   * @param {number} pid
-   * @param {boolean} startsDecoder
-   * @param {boolean} hidesSeekPoint
+   * @param {{durationMs: number, isBreak: boolean, isEnd: boolean}} options
    */
-  adaptSegment(media, pid, startsDecoder, hidesSeekPoint) {
-    if (!this.#exports) return;
+  demuxSegment(media, { durationMs, isBreak, isEnd }) {
     this.#writeInput(media);
-    this.#exports.adaptSegment(pid, startsDecoder, hidesSeekPoint);
+    this.#exports.demuxSegment(durationMs, isBreak, isEnd);
   }
 
   /**

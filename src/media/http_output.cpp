@@ -111,11 +111,10 @@ class HttpOutput::Server {
 
   HttpResponse serve_page_feed(const HttpRequest& request) {
     const std::vector<std::string> codec_names = absl::StrSplit(request.get_parameter("codecs"), ',');
-    return serve_player(
-        request, "application/octet-stream", StreamHub::StartPoint::kPreviousKeyframe,
-        [this, feed = std::make_shared<BrowserFeed>(codec_names)](const PlayerSegment& segment) {
-          return std::make_shared<const Bytes>(feed->make_record(segment, statistics_.get_segment_age()));
-        });
+    return serve_player(request, "application/octet-stream", StreamHub::StartPoint::kPreviousKeyframe,
+                        [feed = std::make_shared<BrowserFeed>(codec_names)](const PlayerSegment& segment) {
+                          return std::make_shared<const Bytes>(feed->make_record(segment, read_clock()));
+                        });
   }
 
   // `convert_segment` returns the bytes to send, or null to end the response, after which the player may reconnect.

@@ -15,7 +15,8 @@ PlayerSegment make_player_segment(const PlayedEvent& event, const Secret& conten
           .group = commit.group,
           .ingest_time = commit.descriptor.ingest_time,
           .commit = commit,
-          .local_ingest_time = event.ingest_time};
+          .local_ingest_time = event.ingest_time,
+          .deadline = event.deadline};
 }
 
 }  // namespace braidcast

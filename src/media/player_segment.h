@@ -20,6 +20,7 @@ struct PlayerSegment {
   std::optional<StreamTime> ingest_time;  // By the clock of its epoch.
   std::optional<Commit> commit;
   TimePoint local_ingest_time{};  // By the viewer's clock.
+  TimePoint deadline = kNever;    // As in PlayedEvent.
 
   [[nodiscard]] SegmentLength get_length() const {
     return {duration, commit ? commit->descriptor.target_duration : kDefaultSegmentDuration};

@@ -16,6 +16,7 @@ from pathlib import Path
 from browser_site import Site, start_websocket_seeder
 from deployment import Deployment
 from streams import FFMPEG, encode_sample
+from test_cdn_origin import read_hls_js
 
 SETTLING_DURATION_S = 20
 HLS_PAGE = """<!doctype html><link rel="stylesheet" href="style.css"><link rel="stylesheet" href="page.css">
@@ -50,6 +51,7 @@ def measure_pages(deployment, site, duration_s, other_directories):
                                           "temp_file", site.directory / "stream.m3u8"])
     deployment.start_publisher(path).wait_for_events("published", 7)
     site.write_websocket_config(seeders)
+    (site.directory / "hls.light.min.js").write_text(read_hls_js())
     index = (site.directory / "index.html").read_text()
     pages = {"hls.js": HLS_PAGE, "webtransport": index, "websocket": index}
     for directory in other_directories:

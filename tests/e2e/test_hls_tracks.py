@@ -6,7 +6,7 @@ import pytest
 
 from processes import wait_until
 from streams import FFMPEG
-from test_page_states import PLAYLIST_HEADER, play_fixed_playlist, replace_playlist
+from test_page_states import HAS_SOUND, PLAYLIST_HEADER, play_fixed_playlist, replace_playlist
 
 # Inputs 0 and 1 differ in width. Input 2 is a tone, and input 3 is silence.
 INPUTS = ["testsrc2=size=128x72", "testsrc2=size=160x72", "sine", "anullsrc=channel_layout=mono"]
@@ -46,7 +46,7 @@ def test_hls_fallback_changes_to_the_preferred_video_at_its_first_keyframe(site,
     play_fixed_playlist(site, browser, write_clip(site, options))
     wait_for_position(browser, 6)
     assert browser.read_video_property("videoWidth") == 128
-    assert list_requested_numbers(site)[:5] == [0, 1, 2, 2, 3]
+    assert list_requested_numbers(site)[:5] == [0, 1, 2, 3, 4]
 
 
 def test_hls_fallback_starts_at_once_after_the_last_audio_before_an_outage(site, browser):
@@ -76,7 +76,7 @@ def test_hls_fallback_omits_an_empty_or_unplayable_first_track(site, browser, op
     play_fixed_playlist(site, browser, write_clip(site, options))
     wait_for_position(browser, 3)
     assert browser.read_video_property("videoWidth") == 128
-    assert browser.read_video_property("webkitAudioDecodedByteCount") > 0
+    assert browser.read_video_property(HAS_SOUND)
     assert "No sound" not in browser.read_texts("#notice")[0]
     assert browser.read_texts("#state") != ["Unsupported"]
 
@@ -85,7 +85,7 @@ def test_hls_fallback_changes_to_the_first_audio_track_when_its_packets_begin(si
     play_fixed_playlist(site, browser, write_clip(site, r"-map 0 -map 2 -map 3 -bsf:1 noise=drop=lt(n\,200)"))
     wait_for_position(browser, 7)
     assert browser.read_video_property("webkitAudioDecodedByteCount") > 15_000  # All of the silence has 6 kB.
-    assert list_requested_numbers(site)[:5] == [0, 1, 2, 2, 3]
+    assert list_requested_numbers(site)[:5] == [0, 1, 2, 3, 4]
 
 
 def test_hls_fallback_changes_to_the_first_audio_track_without_video(site, browser):
@@ -95,14 +95,13 @@ def test_hls_fallback_changes_to_the_first_audio_track_without_video(site, brows
     play_fixed_playlist(site, browser, PLAYLIST_HEADER + "".join(f"#EXTINF:2,\n{number}.ts\n" for number in range(6)))
     wait_for_position(browser, 8)
     assert browser.read_video_property("webkitAudioDecodedByteCount") > 15_000
-    assert list_requested_numbers(site)[:5] == [0, 1, 2, 2, 3]
+    assert list_requested_numbers(site)[:5] == [0, 1, 2, 3, 4]
 
 
-@pytest.mark.parametrize("options, timeout_s", [
-    pytest.param(r"-map 0 -map 2 -map 3 -bsf:1 noise=drop=lt(n\,200)", 40, id="late_first_track"),
-    pytest.param("-map 0 -map 3 -map 2 -bsf:1 noise=drop=1", 8, id="empty_first_track", marks=pytest.mark.xfail(
-        reason="the page keeps the first track, since it could not return to it", strict=True, raises=AssertionError))])
-def test_hls_fallback_selects_audio_without_the_random_access_indicator(site, browser, options, timeout_s):
+@pytest.mark.parametrize("options", [
+    r"-map 0 -map 2 -map 3 -bsf:1 noise=drop=lt(n\,200)", "-map 0 -map 3 -map 2 -bsf:1 noise=drop=1"],
+    ids=["late_first_track", "empty_first_track"])
+def test_hls_fallback_selects_audio_without_the_random_access_indicator(site, browser, options):
     playlist = write_clip(site, options)
     for path in site.directory.glob("*.ts"):
         media = bytearray(path.read_bytes())
@@ -111,18 +110,20 @@ def test_hls_fallback_selects_audio_without_the_random_access_indicator(site, br
                 media[offset + 5] &= ~0x40
         path.write_bytes(media)
     play_fixed_playlist(site, browser, playlist)
+    wait_until(lambda: browser.read_video_property("webkitAudioDecodedByteCount") > 15_000, "15 kB of decoded audio",
+               timeout_s=10)
 
-    def advance_playlist():
-        # Only an advancing playlist causes a restart, which then begins at 3.ts.
-        replace_playlist(site, playlist.replace("TIME-OFFSET=0", "TIME-OFFSET=6") + f"# {len(site.request_log)}\n")
-        return browser.read_video_property("webkitAudioDecodedByteCount") > 15_000
 
-    wait_until(advance_playlist, "15 kB of decoded audio", timeout_s=timeout_s)
+@pytest.mark.parametrize("options", ["-c:a libopus", "-mpegts_flags latm", "-c:a libopus -ac 6", "-ac 6"])
+def test_hls_fallback_plays_each_audio_codec_of_the_browser(site, browser, options):
+    play_fixed_playlist(site, browser, write_clip(site, f"-map 0 -map 2 {options}"))
+    wait_for_position(browser, 3)
+    assert browser.read_video_property(HAS_SOUND) and not browser.execute_script("return errorMessages")
 
 
 @pytest.mark.parametrize("options, codec_name", [
-    ("-c:a ac3", "AC-3"), ("-c:a ac3 -mpegts_flags system_b", "AC-3"), ("-c:a libopus", "Opus"),
-    ("-mpegts_flags latm", "AAC LATM")])
+    ("-c:a ac3", "AC-3"), ("-c:a ac3 -mpegts_flags system_b", "AC-3"),
+    ("-af aformat=channel_layouts=5.1(side)", "this channel layout of AAC")])
 def test_hls_fallback_names_unplayable_audio(site, browser, options, codec_name):
     play_fixed_playlist(site, browser, write_clip(site, f"-map 0 -map 2 {options}"))
     browser.wait_for_state("Live")
@@ -140,7 +141,6 @@ def test_hls_fallback_names_unplayable_video_until_the_stream_ends(site, browser
     browser.wait_for_state("Ended")
 
 
-@pytest.mark.xfail(reason="hls.js gives each such frame a duration of 1/30 s", strict=True, raises=AssertionError)
 def test_hls_fallback_plays_media_segments_of_one_frame(site, browser):
     play_fixed_playlist(site, browser, write_clip(site, "-map 0 -map 2 -vf fps=1 -g 1", segment_duration_s=1))
     wait_until(lambda: browser.read_video_property("buffered.length")

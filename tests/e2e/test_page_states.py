@@ -26,17 +26,26 @@ RECORD_LABELS_SCRIPT = """
     window.labels = [element.textContent];
     new MutationObserver(() => labels.push(element.textContent)).observe(element, { childList: true });"""
 PLAYLIST_HEADER = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-START:TIME-OFFSET=0\n"
-STOP_LOADING_SCRIPT = """
-    const [done] = arguments;
-    const { trigger } = Hls.prototype;
-    Hls.prototype.trigger = function (...parameters) {
-      Hls.prototype.trigger = trigger;
-      setTimeout(() => done(this.stopLoad()));
-      return trigger.apply(this, parameters);
-    };"""
 RECORD_ERRORS_SCRIPT = """
     window.errorMessages = [];
     addEventListener('error', ({ target }) => target.error && errorMessages.push(target.error.message), true);"""
+# The element fails as if its decoder had.
+FAIL_SCRIPT = "document.querySelector('video').src = URL.createObjectURL(new Blob(['no media']));"
+# Silence has under 300 bytes per second, and the tests' tone over 4,000.
+HAS_SOUND = "webkitAudioDecodedByteCount > 1000 * (document.querySelector('video').currentTime + 1)"
+RECORD_PICTURES_SCRIPT = """
+    window.pictures = [];
+    addEventListener('loadedmetadata', function startRecording({ target: video }) {
+      const recordPicture = (_, { mediaTime }) => {
+        const context = new OffscreenCanvas(16, 9).getContext('2d');
+        context.drawImage(video, 0, 0, 16, 9);
+        const values = context.getImageData(0, 0, 16, 9).data.filter((_, index) => index % 4 < 3);
+        const grayCount = values.filter((value) => Math.abs(value - 130) < 4).length;
+        pictures.push({ time: mediaTime, gray_share: grayCount / values.length });
+        video.requestVideoFrameCallback(recordPicture);
+      };
+      video.requestVideoFrameCallback(recordPicture);
+    }, { capture: true, once: true });"""
 PLAY_SCRIPT = "document.querySelector('video').play().catch(() => {});"
 
 
@@ -85,6 +94,8 @@ def replace_playlist(site, playlist):
 
 def play_fixed_playlist(site, browser, playlist):
     """Changes a comment in `playlist` until the page takes it for live, and requests 0.ts."""
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument",
+                            {"source": RECORD_ERRORS_SCRIPT + RECORD_PICTURES_SCRIPT})
     open_hls_fallback(site, browser, "No connection")
 
     def change_playlist():
@@ -92,6 +103,23 @@ def play_fixed_playlist(site, browser, playlist):
         return "/0.ts" in "".join(site.request_log)
 
     wait_until(change_playlist, "a request for the first media segment")
+
+
+def list_pictures(browser, field):
+    """Returns `field` of each picture that the page of play_fixed_playlist has shown."""
+    return [picture[field] for picture in browser.execute_script("return pictures")]
+
+
+def assert_continuous_pictures(browser, max_interval_s=0.5):
+    times = list_pictures(browser, "time")
+    assert times[0] < 0.5 and all(0 <= end - start < max_interval_s for start, end in itertools.pairwise(times)), times
+
+
+def measure_audio_rate(browser):
+    """Returns the bytes of audio that are decoded in the next second."""
+    return browser.execute_async_script("""const video = document.querySelector('video');
+        const startCount = video.webkitAudioDecodedByteCount;
+        setTimeout(() => arguments[0](video.webkitAudioDecodedByteCount - startCount), 1000);""")
 
 
 def assert_error_free_playback(site, browser, playlist):
@@ -107,7 +135,8 @@ def test_blocked_page_reports_what_it_missed_and_a_stopped_player_uncovers_the_v
     browser.get(site.url + "page.css")
     browser.set_script_timeout(90)
     browser.execute_async_script(EMBED_SCRIPT, deployment.token_path.read_text().strip())
-    browser.execute_script("events.length = 0; for (const end = Date.now() + 4000; Date.now() < end;);")
+    # The page has up to 3 s of media before it is due.
+    browser.execute_script("events.length = 0; for (const end = Date.now() + 7000; Date.now() < end;);")
     wait_until(lambda: browser.execute_script("return events.some(({ type }) => type === 'played')"), "a played event")
     events = browser.execute_script("return events")
     assert [(event.get("reason"), event.get("duration_ms")) for event in events[:3]] == 3 * [("late", 1000)]
@@ -146,7 +175,7 @@ def test_hls_fallback_follows_pauses_stalls_and_the_next_stream(site, long_sampl
     encoder = start_hls_stream(site, long_sample_path, 0)
     open_hls_fallback(site, browser)
     browser.execute_script("document.querySelector('video').pause()")
-    lag = "buffered.end(0) - document.querySelector('video').currentTime"
+    lag = "seekable.end(0) - document.querySelector('video').currentTime"
     wait_until(lambda: browser.read_video_property(lag) > 9, "a long buffer")
     browser.execute_async_script("document.querySelector('video').play().finally(arguments[0])")
     browser.wait_for_state("Live")
@@ -195,7 +224,7 @@ def test_hls_fallback_plays_the_picture_beside_unplayable_audio(
     start_hls_stream(site, long_sample_path, 0, *audio_options)
     open_hls_fallback(site, browser)
     wait_until(lambda: browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") > 200, "200 frames")
-    assert (browser.read_video_property("webkitAudioDecodedByteCount") > 0) == has_sound
+    assert browser.read_video_property(HAS_SOUND) == has_sound
     assert ("No sound" in browser.read_texts("#notice")[0]) != has_sound
 
 
@@ -209,7 +238,7 @@ def test_hls_fallback_plays_a_program_that_the_pat_does_not_list_first(site, sam
                    check=True)
     play_fixed_playlist(site, browser, PLAYLIST_HEADER + "#EXTINF:6,\n0.ts\n")
     wait_until(lambda: browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") > 50, "50 frames")
-    assert browser.read_video_property("webkitAudioDecodedByteCount") > 0
+    assert browser.read_video_property(HAS_SOUND)
 
 
 def test_hls_fallback_joins_h264_without_an_idr_picture(site, tmp_path, browser):
@@ -231,7 +260,6 @@ def test_hls_fallback_loads_what_follows_a_media_segment_of_one_frame(site, brow
 def test_hls_fallback_continues_at_the_media_segment_with_other_audio(site, browser, audio_codecs):
     audio_options = {"aac": ["-c:a", "aac"], "mp3": ["-c:a", "mp3"], "none": ["-an"],
                      "empty": ["-bsf:a", "noise=drop=1"]}
-    # The playlist does not advance, so the page's periodic checks would never restart the playback.
     playlist = PLAYLIST_HEADER
     for numbers, codec, width in zip(([0, 1, 2], [3, 4, 5]), audio_codecs, (128, 160)):
         subprocess.run([
@@ -242,38 +270,33 @@ def test_hls_fallback_continues_at_the_media_segment_with_other_audio(site, brow
     play_fixed_playlist(site, browser, playlist)
     wait_until(lambda: browser.read_video_property("videoWidth") == 160, "the second encoder's picture")
     wait_until(lambda: browser.read_video_property("currentTime") > 9, "3 s of its playback")
-    assert browser.read_video_property("played.start(0)") == pytest.approx(6, abs=0.2)
-    assert (browser.read_video_property("webkitAudioDecodedByteCount") > 0) == (audio_codecs[1] in ("aac", "mp3"))
+    assert_continuous_pictures(browser)
+    assert (measure_audio_rate(browser) > 2000) == (audio_codecs[1] in ("aac", "mp3"))
 
 
 def test_hls_fallback_continues_with_an_encoder_without_audio(site, long_sample_path, browser):
     encoder = start_hls_stream(site, long_sample_path, 0)
     open_hls_fallback(site, browser)
-    wait_until(lambda: browser.read_video_property("webkitAudioDecodedByteCount") > 0, "decoded audio")
+    wait_until(lambda: browser.read_video_property(HAS_SOUND), "decoded audio")
     encoder.kill()
     encoder.wait()
     start_hls_stream(site, long_sample_path, 0, "-an", "-hls_flags", "temp_file+append_list")
-    # The video element's counters start from 0 with the new tracks.
-    wait_until(lambda: browser.read_video_property("webkitAudioDecodedByteCount") == 0, "the end of the audio")
-    wait_until(lambda: browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") > 50
+    wait_until(lambda: measure_audio_rate(browser) < 1000, "the end of the audio")
+    frame_count = browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames")
+    wait_until(lambda: browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") > frame_count + 50
                and browser.read_texts("#state") == ["Live"], "playback without audio", timeout_s=15)
 
 
-def test_hls_fallback_restarts_when_the_audio_packets_end(site, long_sample_path, browser):
+def test_hls_fallback_continues_when_the_audio_packets_end(site, long_sample_path, browser):
     start_hls_stream(site, long_sample_path, 0, "-bsf:a", r"noise=drop=gt(pts*tb\,12)", "-max_interleave_delta", 1)
     open_hls_fallback(site, browser)
-    wait_until(lambda: browser.read_texts("#state") != ["Live"], "the end of the audio")
-    wait_until(lambda: browser.read_texts("#state") == ["Live"], "playback without audio", timeout_s=15)
+    browser.execute_script(RECORD_LABELS_SCRIPT)
+    wait_until(lambda: browser.read_video_property("currentTime") > 15, "playback without audio")
+    assert browser.execute_script("return labels") == ["Live"]
 
 
-def mark_known_issue(reason):
-    return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
-
-
-@pytest.mark.parametrize("audio_options", [
-    pytest.param(["-an"], id="track"),
-    pytest.param(["-c:a", "aac", "-bsf:a", "noise=drop=1"], id="packets",
-                 marks=mark_known_issue("with an unchanged PMT, only the playlist checks restart the playback"))])
+@pytest.mark.parametrize("audio_options", [["-an"], ["-c:a", "aac", "-bsf:a", "noise=drop=1"]],
+                         ids=["track", "packets"])
 def test_hls_fallback_continues_at_once_when_audio_ends_without_a_discontinuity(site, browser, audio_options):
     playlist = write_media_segments(site, [51] * 9, "-c:a", "aac")
     first_media = (site.directory / "0.ts").read_bytes()
@@ -284,7 +307,6 @@ def test_hls_fallback_continues_at_once_when_audio_ends_without_a_discontinuity(
     wait_until(lambda: browser.read_video_property("currentTime") > 4, "4 s of playback", timeout_s=6)
 
 
-@pytest.mark.xfail(reason="the element stops at the end of its video buffer", strict=False, raises=AssertionError)
 def test_hls_fallback_plays_audio_while_the_video_packets_pause(site, browser):
     playlist = write_media_segments(site, [51] * 9, "-c:a", "aac")
     video_pid = 0x100
@@ -309,24 +331,23 @@ def write_channel_changes(site, periods, *output_options):
 
 def test_hls_fallback_plays_through_a_change_of_the_channel_count(site, browser):
     assert_error_free_playback(site, browser, write_channel_changes(site, [(4.2, "2"), (16, "6")]))
-    assert browser.read_video_property("webkitAudioDecodedByteCount") > 0
+    assert browser.read_video_property(HAS_SOUND)
 
 
 # After a change at 3.8 s, 1.ts has no audio of the new configuration. After one at 7.2 s, that of 3.ts begins late.
 @pytest.mark.parametrize("periods", [[(3.8, "2"), (16, "1")], [(4.2, "2"), (3, "1"), (13, "2")]], ids=["one", "two"])
-def test_hls_fallback_restarts_in_order_at_changes_of_the_channel_count(site, browser, periods):
+def test_hls_fallback_continues_in_order_at_changes_of_the_channel_count(site, browser, periods):
     play_fixed_playlist(site, browser, write_channel_changes(site, periods, "-bf", "2"))
     wait_until(lambda: browser.read_video_property("currentTime") > 9, "9 s of playback")
-    assert browser.read_video_property("webkitAudioDecodedByteCount") > 0
+    assert browser.read_video_property(HAS_SOUND)
     numbers = re.findall(r"GET /(\d)\.ts", "".join(site.request_log))
     assert numbers == sorted(numbers)
 
 
-@mark_known_issue("a new instance of hls.js starts with the first audio of the new configuration")
 def test_hls_fallback_shows_the_pictures_just_before_a_change_of_the_channel_count(site, browser):
     play_fixed_playlist(site, browser, write_channel_changes(site, [(5.5, "2"), (15, "1")]))
     wait_until(lambda: browser.read_video_property("currentTime") > 7, "7 s of playback")
-    assert browser.read_video_property("played.start(0)") < 4.5  # 2.ts begins at 4.08 s.
+    assert_continuous_pictures(browser)
 
 
 def test_hls_fallback_buffers_mp3_without_holes(site, browser):
@@ -335,8 +356,9 @@ def test_hls_fallback_buffers_mp3_without_holes(site, browser):
     play_fixed_playlist(site, browser, "".join(playlist.partition("4.ts\n")[:2]))
     wait_until(lambda: browser.read_video_property("currentTime") > 1, "1 s of playback")
     replace_playlist(site, playlist)
-    wait_until(lambda: browser.read_video_property("buffered.end(0)") > 17, "one buffered range", timeout_s=15)
-    assert browser.read_video_property("webkitAudioDecodedByteCount") > 0
+    wait_until(lambda: browser.read_video_property("buffered.end(0)") > 12, "a range beyond 4.ts", timeout_s=8)
+    assert browser.read_video_property("buffered.length") == 1
+    assert browser.read_video_property(HAS_SOUND)
 
 
 def test_hls_fallback_joins_a_frame_that_two_media_segments_divide(site, browser):
@@ -400,7 +422,6 @@ def write_open_gop_segments(site, last_frame_count=26, *output_options):
 
 def play_until_stall(site, browser, playlist):
     """`playlist` has over 2 s of media. The page collects the element's errors in `errorMessages`."""
-    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": RECORD_ERRORS_SCRIPT})
     play_fixed_playlist(site, browser, playlist)
     wait_without_errors(browser, "currentTime > 1.5")
     wait_without_errors(browser, "readyState < 3")
@@ -421,50 +442,30 @@ def test_hls_fallback_decodes_the_whole_open_gop_after_a_gap(site, browser, last
     wait_without_errors(browser, "ended")
     # The five whole GOPs lose only the leading pictures of their two entry points.
     assert browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") >= 124 + last_frame_count
+    assert_continuous_pictures(browser)
+    assert max(list_pictures(browser, "gray_share")) < 0.2  # No picture of a lead-in is shown.
 
 
-def restart_after_five_open_gops(site, browser):
-    """The page collects the times of the pictures that the new instance of hls.js shows in `pictureTimes`."""
+def test_hls_fallback_restarts_in_played_open_gops_and_shows_no_played_picture(site, browser):
     entries = write_open_gop_segments(site)
     play_until_stall(site, browser, PLAYLIST_HEADER + "".join(entries[:5]))
-    browser.execute_async_script(STOP_LOADING_SCRIPT)
-    browser.execute_script("""const video = document.querySelector('video');
-        const recordPicture = (_, { mediaTime }) => {
-          pictureTimes.push(mediaTime);
-          video.requestVideoFrameCallback(recordPicture);
-        };
-        video.onemptied = () => {
-          window.pictureTimes ??= [];
-          video.requestVideoFrameCallback(recordPicture);
-        };""")
-
-    def change_playlist():
-        replace_playlist(site, f"{PLAYLIST_HEADER}{''.join(entries)}# {len(site.request_log)}\n")
-        return browser.execute_script("return 'pictureTimes' in window")
-
-    wait_until(change_playlist, "a restart")
-
-
-def test_hls_fallback_restarts_in_played_open_gops(site, browser):
-    restart_after_five_open_gops(site, browser)
-    wait_without_errors(browser, "currentTime > 7")
-
-
-@pytest.mark.xfail(reason="each seek past played media can show a picture", strict=False, raises=AssertionError)
-def test_hls_fallback_shows_no_played_picture_during_a_restart(site, browser):
+    browser.execute_script(f"pictures.length = 0; {FAIL_SCRIPT}")
+    wait_until(lambda: browser.execute_script("return errorMessages.splice(0).length"), "the element's failure")
     site.response_delay_s = 0.2
-    restart_after_five_open_gops(site, browser)
+    replace_playlist(site, PLAYLIST_HEADER + "".join(entries))
     wait_without_errors(browser, "currentTime > 7")
-    assert min(browser.execute_script("return pictureTimes")) > 4
+    assert 4.6 < min(list_pictures(browser, "time")) < 5.4
 
 
-@mark_known_issue("a buffered open-GOP keyframe is not adapted for a starting decoder")
 def test_hls_fallback_seeks_backward_in_open_gops(site, browser):
-    play_until_stall(site, browser, PLAYLIST_HEADER + "".join(write_open_gop_segments(site)[:5]))
-    browser.execute_script("document.querySelector('video').onemptied = () => errorMessages.push('restart')")
-    for position_s in (3.8, 2.8, 1.8):
-        browser.execute_script(f"document.querySelector('video').currentTime = {position_s}")
-        wait_without_errors(browser, f"currentTime > {position_s + 0.2}")
+    play_until_stall(site, browser, PLAYLIST_HEADER + "".join(write_open_gop_segments(site)[:8]))
+    # The first two are outside the element's buffer. Within it, a decoder can fail before the page sees the seek.
+    for position_s, is_buffered in (3.8, False), (1.8, False), (5.8, True), (4.8, True), (5.6, True):
+        browser.execute_script(f"pictures.length = 0; document.querySelector('video').currentTime = {position_s}")
+        wait_until(lambda: len(list_pictures(browser, "time")) > 10, "pictures", timeout_s=2)
+        assert list_pictures(browser, "time")[2] == pytest.approx(position_s + 0.1, abs=0.15)
+        assert max(list_pictures(browser, "gray_share")) < 0.2
+        assert is_buffered or not browser.execute_script("return errorMessages")
 
 
 def test_hls_fallback_plays_an_open_gop_after_a_frame_without_stuffing(site, browser):
@@ -492,12 +493,10 @@ def write_intra_refresh_segments(site, numbers):
     return [f"#EXTINF:2,\n{index}.ts\n" for index in range(len(numbers))]
 
 
-@mark_known_issue("a new decoder fails at the P-frame after some recovery points")
 def test_hls_fallback_joins_intra_refresh_at_any_recovery_point(site, browser):
     play_until_stall(site, browser, PLAYLIST_HEADER + "".join(write_intra_refresh_segments(site, [6, 7])))
 
 
-@pytest.mark.xfail(reason="the decoder keeps its picture order count", strict=False, raises=AssertionError)
 def test_hls_fallback_decodes_all_of_intra_refresh_after_a_gap(site, browser):
     entries = "#EXT-X-DISCONTINUITY\n".join(write_intra_refresh_segments(site, [0, 2, 4, 6]))
     play_until_stall(site, browser, PLAYLIST_HEADER + entries)
@@ -512,23 +511,25 @@ def test_hls_fallback_returns_to_the_live_edge_after_a_short_stall_and_a_burst(s
     wait_until(lambda: browser.read_texts("#state") != ["Live"], "a stall")
     replace_playlist(site, playlist.replace("#EXT-X-START:TIME-OFFSET=0\n", ""))
     wait_until(lambda: browser.read_video_property("currentTime") > 13, "playback near the end of the playlist")
-    assert browser.read_video_property("played.start(0)") > 10
+    assert not [time for time in list_pictures(browser, "time") if 5 < time < 10]
 
 
 def test_hls_fallback_returns_to_the_live_edge_after_a_burst_without_a_stall(site, browser):
     playlist = write_media_segments(site, [51] * 9, "-an")
     play_fixed_playlist(site, browser, "".join(playlist.partition("2.ts\n")[:2]))
     browser.wait_for_state("Live")
-    browser.execute_script("document.querySelector('video').playbackRate = 0.1")  # Until the restart.
     replace_playlist(site, playlist.replace("#EXT-X-START:TIME-OFFSET=0\n", ""))
     wait_until(lambda: browser.read_video_property("currentTime") > 13, "playback near the end of the playlist")
-    assert browser.read_video_property("played.start(0)") > 10
+    assert not [time for time in list_pictures(browser, "time") if 5 < time < 10]
 
 
 def test_hls_fallback_restarts_when_the_playlist_advances_without_playback(site, long_sample_path, browser):
     start_hls_stream(site, long_sample_path, 0)
     open_hls_fallback(site, browser)
-    browser.execute_async_script(STOP_LOADING_SCRIPT)
+    # The present buffers accept no more media, and report no error.
+    browser.execute_script("""const { appendBuffer } = SourceBuffer.prototype;
+        SourceBuffer.prototype.appendBuffer = () => {};
+        document.querySelector('video').onemptied = () => (SourceBuffer.prototype.appendBuffer = appendBuffer);""")
     wait_until(lambda: browser.read_texts("#state") != ["Live"], "a stall")
     wait_until(lambda: browser.read_texts("#state") == ["Live"], "playback", timeout_s=16)
 
@@ -538,9 +539,6 @@ def test_hls_fallback_keeps_loading_through_a_cdn_outage(site, browser, path, st
     playlist = write_media_segments(site, [51] * 9, "-an")
     play_fixed_playlist(site, browser, "".join(playlist.partition("1.ts\n")[:2]))
     browser.wait_for_state("Live")
-    # During playback, only hls.js sends requests. It sends none while the machine has only a loopback interface.
-    browser.execute_script("""document.querySelector('video').playbackRate = 0.1;
-                              Object.defineProperty(navigator, 'onLine', { value: true });""")
     site.error_statuses[path] = [status] * 8
     replace_playlist(site, "".join(playlist.partition("3.ts\n")[:2]))
     wait_until(lambda: browser.read_video_property("buffered.end(0)") > 8, "8 s of buffered media", timeout_s=20)
@@ -548,21 +546,13 @@ def test_hls_fallback_keeps_loading_through_a_cdn_outage(site, browser, path, st
     assert "".join(site.request_log).count("/0.ts") == 1
 
 
-@pytest.mark.parametrize("keyframe_interval, last_listed_name", [("51", "8.ts"), ("204", "8.ts"), ("51", "1.ts")])
-def test_hls_fallback_repeats_no_media_at_a_restart(site, browser, keyframe_interval, last_listed_name):
+@pytest.mark.parametrize("keyframe_interval", ["51", "204"])
+def test_hls_fallback_repeats_no_media_at_a_restart(site, browser, keyframe_interval):
     playlist = write_media_segments(site, [51] * 9, "-c:a", "aac", "-g", keyframe_interval)
     play_fixed_playlist(site, browser, "".join(playlist.partition("1.ts\n")[:2]))
     wait_until(lambda: browser.read_video_property("currentTime") > 3.2, "playback of 1.ts")
-    browser.execute_async_script(STOP_LOADING_SCRIPT)
-    browser.execute_script("document.querySelector('video').onemptied = () => window.hasRestarted = true")
-    next_playlist = "".join(playlist.partition(f"{last_listed_name}\n")[:2])
-
-    def change_playlist():
-        replace_playlist(site, f"{next_playlist}# {len(site.request_log)}\n")
-        return browser.execute_script("return window.hasRestarted")
-
-    wait_until(change_playlist, "a restart")
-    browser.execute_async_script("setTimeout(arguments[0], 1000)")  # The new instance loads `next_playlist`.
+    wait_until(lambda: browser.read_video_property("readyState") < 3, "a stall")
+    browser.execute_script(FAIL_SCRIPT)
     replace_playlist(site, playlist)
     wait_until(lambda: browser.read_video_property("currentTime") > 5, "playback of 2.ts")
     assert browser.read_video_property("played.start(0)") == pytest.approx(4, abs=0.3)

@@ -27,6 +27,7 @@ add_fuzzer(link "braidcast_media;braidcast_runtime" ${PROJECT_SOURCE_DIR}/tests/
 add_fuzzer(link_trace braidcast_testbed -max_len=256)
 add_fuzzer(scenario braidcast_testbed ${PROJECT_SOURCE_DIR}/scenarios)
 add_fuzzer(transport_stream braidcast_media -max_len=4096)
+add_fuzzer(demuxer braidcast_media -max_len=4096)
 add_fuzzer(rtp braidcast_media)
 add_fuzzer(http3 braidcast_webtransport -max_len=1500)
 add_fuzzer(quic "braidcast_webtransport;ngtcp2" -max_len=1500)

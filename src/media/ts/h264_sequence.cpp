@@ -22,7 +22,7 @@ H264Sequence read_h264_sequence(NalBits& unit) {
   const std::uint32_t profile = unit.read_bits(24) >> 16;
   H264Sequence sequence{.id = unit.read_code()};
   if (std::ranges::count(kProfilesWithoutChromaFormat, profile) == 0) {
-    const std::uint32_t chroma_format = unit.read_code();
+    const std::uint32_t chroma_format = sequence.chroma_format = unit.read_code();
     sequence.has_separate_planes = chroma_format == 3 && unit.read_flag();
     sequence.has_chroma = chroma_format != 0 && !sequence.has_separate_planes;
     unit.skip_codes(2);  // The bit depths.
@@ -40,10 +40,13 @@ H264Sequence read_h264_sequence(NalBits& unit) {
     unit.skip_codes(2);
     unit.skip_codes(unit.read_code());
   }
-  unit.read_code();  // max_num_ref_frames.
+  sequence.max_reference_count = unit.read_code();
   sequence.allows_frame_number_gaps = unit.read_flag();
-  unit.skip_codes(2);  // The picture's size.
+  sequence.macroblock_column_count = unit.read_code() + 1;
+  const std::uint32_t map_row_count = unit.read_code() + 1;
   sequence.has_fields = !unit.read_flag();
+  sequence.has_adaptive_fields = sequence.has_fields && unit.read_flag();
+  sequence.macroblock_row_count = map_row_count * (sequence.has_fields ? 2 : 1);
   return sequence;
 }
 

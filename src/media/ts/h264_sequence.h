@@ -7,6 +7,7 @@ namespace braidcast {
 // The fields of a sequence parameter set that are needed to read a slice header.
 struct H264Sequence {
   std::uint32_t id = 0;
+  std::uint32_t chroma_format = 1;
   bool has_chroma = true;
   bool has_separate_planes = false;
   std::uint32_t frame_number_bit_count = 0;
@@ -15,6 +16,10 @@ struct H264Sequence {
   bool has_order_count_deltas = false;
   bool allows_frame_number_gaps = false;
   bool has_fields = false;
+  bool has_adaptive_fields = false;  // mb_adaptive_frame_field_flag.
+  std::uint32_t max_reference_count = 0;
+  std::uint32_t macroblock_column_count = 0;
+  std::uint32_t macroblock_row_count = 0;  // Of a frame.
 
   // Reads a slice header from behind pic_parameter_set_id to the end of frame_num (ITU-T H.264, Section 7.3.3).
   std::uint32_t read_frame_number(NalBits& unit) const {

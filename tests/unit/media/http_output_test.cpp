@@ -128,7 +128,7 @@ TEST_F(HttpOutputTest, CompletesTheResponseOfAPlayerThatIsOneSecondBehindAtShutd
 
 TEST_F(HttpOutputTest, RefusesOtherOriginsAndReboundNames) {
   EXPECT_THAT(get_origin(), testing::StartsWith("http://127.0.0.1:"));
-  for (const char* path : {"/", "/stream.ts", "/stream.m3u8", "/statistics.json", "/mpegts.js"}) {
+  for (const char* path : {"/", "/stream.ts", "/stream.m3u8", "/statistics.json", "/live_player.js"}) {
     EXPECT_EQ(fetch_path(path, {{"Host", "rebound.example:8080"}}).status, 403);
     EXPECT_EQ(fetch_path(path, {{"Host", "127.0.0.1.example"}}).status, 403);
     EXPECT_EQ(fetch_path(path, {{"Origin", "http://127.0.0.1:1"}}).status, 403);

@@ -1,4 +1,4 @@
-#include "media/outputs/h264_marking_filter.h"
+#include "media/demux/h264_marking_filter.h"
 
 #include <bitstream/mpeg/h264.h>
 
@@ -20,8 +20,14 @@ void erase_read_bits(NalBits& unit, std::size_t start) {
 
 }  // namespace
 
-Bytes H264MarkingFilter::filter_unit(ByteView unit) {
-  if (unit.empty() || h264nalst_get_ref(unit[0]) == 0) return {unit.begin(), unit.end()};
+std::optional<Bytes> H264MarkingFilter::filter_unit(ByteView unit) {
+  // Few slices change, and their headers show which.
+  constexpr std::size_t kMaxHeaderSize = 1024;
+  if (unit.empty() || h264nalst_get_ref(unit[0]) == 0) return std::nullopt;
+  return rewrite_unit(unit.first(std::min(unit.size(), kMaxHeaderSize))) ? rewrite_unit(unit) : std::nullopt;
+}
+
+std::optional<Bytes> H264MarkingFilter::rewrite_unit(ByteView unit) {
   NalBits bits(unit);
   const std::uint8_t type = h264nalst_get_type(bits.read_bits(8));
   if (type == H264NAL_TYPE_SPS) {
@@ -30,7 +36,7 @@ Bytes H264MarkingFilter::filter_unit(ByteView unit) {
   }
   if (type == H264NAL_TYPE_PPS) read_picture_parameters(bits);
   const std::optional<Slice> slice = type == H264NAL_TYPE_NONIDR ? read_slice_start(bits) : std::nullopt;
-  return slice && filter_marking(bits, *slice) ? bits.encode_unit() : Bytes(unit.begin(), unit.end());
+  return slice && filter_marking(bits, *slice) ? std::optional(bits.encode_unit()) : std::nullopt;
 }
 
 // Section 7.3.2.2.

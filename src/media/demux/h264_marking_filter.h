@@ -12,8 +12,8 @@ namespace braidcast {
 // commands from the slice headers, which changes no decoded picture. Section numbers are those of ITU-T H.264.
 class H264MarkingFilter {
  public:
-  // Pass each NAL unit from the keyframe's first on, without its start code. Returns its replacement.
-  Bytes filter_unit(ByteView unit);
+  // Pass each NAL unit from the keyframe's first on, without its start code. Returns its replacement, if any.
+  std::optional<Bytes> filter_unit(ByteView unit);
 
  private:
   struct PictureParameters {
@@ -33,6 +33,7 @@ class H264MarkingFilter {
     bool is_field = false;
   };
 
+  std::optional<Bytes> rewrite_unit(ByteView unit);
   void read_picture_parameters(NalBits& unit);
   // Reads up to dec_ref_pic_marking.
   std::optional<Slice> read_slice_start(NalBits& unit);

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "media/demux/frame.h"
+#include "media/demux/h264_marking_filter.h"
+
+namespace braidcast {
+
+enum class NalRole : std::uint8_t {
+  kPrefix,  // It precedes the slices of its picture.
+  kFirstSlice,
+  kContinuation,
+};
+
+// Converts the access units of H.264 or HEVC to MP4 samples. Each keyframe gets all parameter sets.
+class SampleBuilder {
+ public:
+  explicit SampleBuilder(bool is_hevc) : is_hevc_(is_hevc) {}
+
+  // All functions take NAL units that are not empty and have no start code.
+  [[nodiscard]] NalRole classify_unit(ByteView unit) const;
+  // Returns nothing for another kind of unit.
+  [[nodiscard]] std::optional<H264Sequence> parse_h264_sequence(ByteView unit) const;
+  [[nodiscard]] std::optional<H264Sequence> get_h264_sequence() const;
+
+  // Returns a frame without times, or nothing while a keyframe is required. `units` include a first slice.
+  std::optional<Frame> build_frame(const std::vector<ByteView>& units);
+  void require_keyframe() { requires_keyframe_ = true; }
+
+ private:
+  [[nodiscard]] int get_type(ByteView unit) const { return is_hevc_ ? unit[0] >> 1 & 0x3F : unit[0] & 0x1F; }
+  [[nodiscard]] bool is_parameter_set(ByteView unit) const;
+  [[nodiscard]] bool is_recovery_point(ByteView unit) const;
+  [[nodiscard]] bool is_keyframe(const std::vector<ByteView>& units, ByteView slice) const;
+  void store_parameter_set(ByteView unit);
+  [[nodiscard]] std::vector<ByteView> list_parameter_sets() const;
+  // Returns whether the parameter sets are valid.
+  bool update_format();
+  void add_entry_data(Frame& frame, const std::vector<ByteView>& units, ByteView slice);
+
+  bool is_hevc_;
+  bool requires_keyframe_ = true;
+  Bytes sequence_set_;                                             // The latest.
+  std::map<std::pair<int, std::uint32_t>, Bytes> parameter_sets_;  // By type and ID.
+  std::shared_ptr<const TrackFormat> format_;
+  std::optional<H264MarkingFilter> marking_filter_;  // Since a keyframe that is not an IDR picture.
+};
+
+}  // namespace braidcast

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "media/demux/frame.h"
+
+namespace braidcast {
+
+// Both take the NAL units of all parameter sets, ordered by type, and describe `sequence_set`, which is one of them.
+// The result's `codec` is empty if that is invalid.
+TrackFormat make_h264_format(ByteView sequence_set, const std::vector<ByteView>& parameter_sets);
+TrackFormat make_hevc_format(ByteView sequence_set, const std::vector<ByteView>& parameter_sets);
+
+}  // namespace braidcast

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "media/demux/elementary_buffer.h"
+#include "media/demux/sample_builder.h"
+
+namespace braidcast {
+
+// Splits one H.264 or HEVC stream into frames, from its first keyframe on.
+class VideoParser {
+ public:
+  explicit VideoParser(bool is_hevc) : builder_(is_hevc) {}
+
+  void read_packet(TsPacket packet) {
+    buffer_.append_packet(packet);
+    has_input_ |= !packet.get_payload().empty();
+  }
+  // Call after each segment. Only the start of the next frame shows that one is whole, and how long it lasts, so the
+  // latest is withheld until the video has paused for a segment.
+  std::vector<Frame> take_frames();
+  // Call at a break in the input, and at its end. Returns the withheld frames. The next one is a keyframe.
+  std::vector<Frame> flush_frames();
+
+ private:
+  struct AccessUnit {
+    std::size_t offset = 0;
+    std::vector<ByteView> nal_units;
+    std::optional<std::size_t> slice_offset;  // Of its first slice.
+    bool awaits_second_field = false;
+  };
+
+  [[nodiscard]] std::vector<AccessUnit> split_access_units() const;
+  std::vector<Frame> parse_frames(bool includes_last);
+  std::optional<FrameTimes> take_times(const AccessUnit& unit);
+
+  ElementaryBuffer buffer_;
+  SampleBuilder builder_;
+  bool has_input_ = false;                 // Since the last take_frames.
+  std::optional<FrameTimes> first_times_;  // Of the first access unit in `buffer_`, once it has been looked up.
+  std::optional<FrameTimes> previous_times_;
+  Ticks frame_duration_ = kTicksPerSecond / 25;  // The latest.
+};
+
+}  // namespace braidcast

@@ -1,0 +1,59 @@
+"""The fan's page plays unusual streams."""
+import socket
+import subprocess
+import time
+
+from players import start_nginx, start_server_viewer
+from processes import allocate_address, allocate_port, wait_until
+from streams import FFMPEG
+from test_page_states import PLAYLIST_HEADER, play_until_stall, write_media_segments
+
+
+def write_intra_refresh_clip(site):
+    """Returns the path of 0.ts, which has 16 s without B-frames and starts at the recovery point of frame 48."""
+    write_media_segments(site, [48, 400], "-an", "-g", "48", "-preset", "veryfast", "-bf", "0", "-threads", "1",
+                         "-x264-params", "intra-refresh=1:repeat-headers=1")
+    path = site.directory / "0.ts"
+    path.write_bytes(path.read_bytes()[:3 * 188] + (site.directory / "1.ts").read_bytes())  # After the tables.
+    return path
+
+
+def test_chromium_joins_intra_refresh_without_b_frames_over_hls(site, browser):
+    write_intra_refresh_clip(site)
+    play_until_stall(site, browser, PLAYLIST_HEADER + "#EXTINF:16,\n0.ts\n")
+
+
+def test_chromium_joins_intra_refresh_without_b_frames_over_webtransport(deployment, site):
+    deployment.start_seeders(4)
+    site.write_config(deployment.get_seeder_addresses())
+    browser = site.start_browser("chromium")
+    browser.wait_for_events("status", timeout_s=60)
+    deployment.start_publisher(write_intra_refresh_clip(site))
+    wait_until(lambda: browser.read_events("status")[-1]["frame_count"] > 25, "25 frames", timeout_s=12)
+
+
+def test_firefox_hls_fallback_plays_through_input_gaps_with_mp3(deployment, site):
+    media = subprocess.check_output([
+        *FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72", "-f", "lavfi", "-i", "sine=r=48000", "-t", "40", "-c:v",
+        "libx264", "-preset", "veryfast", "-g", "26", "-x264-params", "b-adapt=0:scenecut=0", "-c:a", "mp3", "-f",
+        "mpegts", "-"])
+    port, origin_address, cdn_address = allocate_port(), allocate_address(), allocate_address()
+    deployment.start_seeders(4)
+    deployment.start_publisher(f"udp://127.0.0.1:{port}")
+    secret_path = deployment.directory / "cdn.secret"
+    secret_path.write_text(32 * "a")
+    start_server_viewer(deployment, "--cdn-origin", origin_address, "--cdn-secret-file", secret_path)
+    start_nginx(deployment, f"server {{ listen {cdn_address}; location / {{ proxy_pass http://{origin_address}; "
+                f"proxy_set_header X-Origin-Secret {32 * 'a'}; }} }}", f"http://{cdn_address}/")
+    site.write_config(allocate_address(), "--hls-url", f"http://{cdn_address}/stream.m3u8")
+    browser = site.start_browser("firefox", without_webtransport=True)
+    start_time, position_s = time.monotonic(), 0
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for packet in (media[offset:offset + 188] for offset in range(0, len(media), 188)):
+            if packet[3] & 0x20 and packet[4] and packet[5] & 0x10:
+                position_s = (int.from_bytes(packet[6:11], "big") >> 7) / 90_000 - 0.7  # The first PCR is 0.7 s.
+                time.sleep(max(0, start_time + position_s - time.monotonic()))
+            if not any(start <= position_s < end for start, end in [(12.3, 12.6), (17.5, 18.5), (23.7, 25.9)]):
+                sender.sendto(packet, ("127.0.0.1", port))
+    labels = [event["label"] for event in browser.read_events("status")]
+    assert labels[labels.index("Live"):].count("Buffering") < 15  # 3 s.

@@ -1,0 +1,285 @@
+// The frames of real encoders' output, compared with what ffmpeg finds in it.
+#include "media/demux/demuxer.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <random>
+#include <regex>
+
+#include "media/demux/bit_stream.h"
+#include "player_segments.h"
+#include "stream_builder.h"
+#include "test_files.h"
+
+namespace braidcast {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr std::uint16_t kVideoPid = 0x100;
+constexpr std::string_view kPicture = "-f lavfi -i testsrc2=size=128x72";
+constexpr std::string_view kTone = "-f lavfi -i sine=sample_rate=48000";
+
+Bytes run_ffmpeg(const std::string& options) {
+  const std::string command = "ffmpeg -nostdin -v fatal " + options + " -";
+  FILE* pipe = popen(command.c_str(), "r");  // NOLINT(cert-env33-c)
+  Bytes output;
+  for (int byte = 0; (byte = std::fgetc(pipe)) != EOF;) output.push_back(byte);
+  EXPECT_EQ(pclose(pipe), 0) << command;
+  return output;
+}
+
+// Returns the last column of the output format `options`, for each packet or picture of `input`.
+std::vector<std::string> list_checksums(ByteView input, std::string_view input_options, std::string_view options) {
+  const TemporaryPath file;
+  std::ofstream(file.path, std::ios::binary).write(reinterpret_cast<const char*>(input.data()), std::ssize(input));
+  const Bytes output = run_ffmpeg(fmt::format("{} -i {} {} -f framecrc", input_options, file.path, options));
+  const std::string text(output.begin(), output.end());
+  const std::regex pattern(R"(\n0,[^x]*(0x\w{8}))");
+  return {std::sregex_token_iterator(text.begin(), text.end(), pattern, 1), {}};
+}
+
+std::vector<std::string> decode_pictures(ByteView input, std::string_view format) {
+  // Chromium's decoder is this strict.
+  return list_checksums(input, fmt::format("-xerror -err_detect explode -threads 1 -f {}", format),
+                        "-an -fps_mode passthrough");
+}
+
+void append_annex_b(Bytes& output, ByteView sample) {
+  while (!sample.empty()) {
+    const std::size_t size = BitReader(sample).read_bits(32);
+    append_bytes(output, join_bytes({Bytes{0, 0, 0, 1}, sample.subspan(4, size)}));
+    sample = sample.subspan(4 + size);
+  }
+}
+
+struct Tracks {
+  std::vector<Frame> video;
+  std::vector<Frame> audio;
+};
+
+// Cuts `media` into segments at random packets.
+Tracks demux_stream(ByteView media, unsigned seed = 1) {
+  std::mt19937 random(seed);
+  Demuxer demuxer({"H.264", "HEVC"});
+  Tracks tracks;
+  while (!media.empty()) {
+    const std::size_t size = std::min(media.size(), kTsPacketSize * (1 + random() % 40));
+    PlayerSegment segment = make_segment({media.begin(), media.begin() + static_cast<std::ptrdiff_t>(size)},
+                                         {.is_end_of_stream = size == media.size()});
+    segment.duration = 10ms;
+    media = media.subspan(size);
+    DemuxedSegment result = demuxer.read_segment(segment);
+    EXPECT_FALSE(result.is_break);
+    std::ranges::move(result.video_frames, std::back_inserter(tracks.video));
+    if (!result.audio_tracks.empty())
+      std::ranges::move(result.audio_tracks[0].frames, std::back_inserter(tracks.audio));
+  }
+  return tracks;
+}
+
+Bytes join_frames(std::span<const Frame> frames) {
+  Bytes stream;
+  for (const Frame& frame : frames) append_annex_b(stream, frame.data);
+  return stream;
+}
+
+TEST(DemuxerTest, VideoDecodesToTheSamePicturesAndHasItsFormat) {
+  struct Case {
+    std::string_view options;
+    std::string_view format;
+    std::string_view codec;
+  };
+  for (const auto& [options, format, codec] :
+       {Case{"-c:v libx264 -g 12 -slices 3", "h264", "avc1.64000A"},
+        Case{"-c:v libx264 -flags +ildct -profile:v main -level 30", "h264", "avc1.4D401E"},
+        Case{"-c:v libx265 -g 12 -x265-params log-level=none:pools=1", "hevc", "hvc1.1.6.L30.90"}}) {
+    SCOPED_TRACE(options);
+    const Bytes media = run_ffmpeg(fmt::format("{} -t 2 -vf setsar=4/3 {} -f mpegts", kPicture, options));
+    const std::vector<Frame> frames = demux_stream(media).video;
+    ASSERT_THAT(frames, SizeIs(50));
+    EXPECT_EQ(decode_pictures(join_frames(frames), format), decode_pictures(media, "mpegts"));
+    for (const Frame& frame : frames) EXPECT_EQ(frame.duration, kTicksPerSecond / 25);
+    const TrackFormat& first = *frames[0].format;
+    EXPECT_EQ(std::tie(first.codec, first.width, first.height), std::tuple(codec, 128U, 72U));
+    EXPECT_THAT(first.pixel_aspect_ratio, ElementsAre(4, 3));
+  }
+}
+
+TEST(DemuxerTest, PicturesNeedNotBeAlignedWithPesPackets) {
+  const Bytes media = run_ffmpeg(fmt::format("{} -t 1 -c:v libx264 -bf 0 -f mpegts", kPicture));
+  const std::vector<Frame> expected_frames = demux_stream(media).video;
+  StreamBuilder builder;
+  Bytes shifted = builder.build_tables();
+  Bytes tail;
+  for (std::size_t index = 0; index < expected_frames.size(); ++index) {
+    Bytes payload = std::move(tail);
+    append_annex_b(payload, expected_frames[index].data);
+    tail = index + 1 < expected_frames.size() ? Bytes(payload.end() - 20, payload.end()) : Bytes{};
+    append_bytes(shifted, builder.build_pes(builder.video_pid, 40ms * static_cast<int>(index),
+                                            ByteView(payload).first(payload.size() - tail.size())));
+  }
+  const std::vector<Frame> frames = demux_stream(shifted).video;
+  EXPECT_EQ(join_frames(frames), join_frames(expected_frames));
+  for (const Frame& frame : frames) EXPECT_EQ(frame.duration, kTicksPerSecond / 25);
+}
+
+TEST(DemuxerTest, AudioHasEveryFrameAndFollowsChangesOfItsFormat) {
+  for (const auto& [encoder, codec] : {std::pair{"aac", "mp4a.40.2"},
+                                       {"aac -mpegts_flags latm", "mp4a.40.2"},
+                                       {"libmp3lame", "mp3"},
+                                       {"ac3", "ac-3"},
+                                       {"eac3", "ec-3"},
+                                       {"libopus", "opus"}}) {
+    SCOPED_TRACE(encoder);
+    const Bytes mono = run_ffmpeg(fmt::format("{} -t 1 -c:a {} -f mpegts", kTone, encoder));
+    const Bytes stereo = run_ffmpeg(fmt::format("{} -t 1 -c:a {} -ac 2 -f mpegts", kTone, encoder));
+    const std::vector<Frame> frames = demux_stream(mono).audio;
+    ASSERT_THAT(frames, SizeIs(list_checksums(mono, "", "-c copy").size()));
+    EXPECT_EQ(std::tie(frames[0].format->codec, frames[0].format->sample_rate), std::tuple(codec, 48000U));
+    for (std::size_t index = 1; index < frames.size(); ++index) {
+      EXPECT_NEAR(frames[index].presentation_time - frames[index - 1].presentation_time,
+                  frames[index - 1].sample_count * (kTicksPerSecond / 48000.0), 1);
+    }
+    const std::vector<Frame> joined = demux_stream(join_bytes({mono, stereo})).audio;
+    // That of Opus is in the PMT, which applies to a whole segment.
+    EXPECT_EQ(joined.at(codec == std::string_view("opus") ? 0 : frames.size() - 1).format->channel_count, 1U);
+    EXPECT_EQ(joined.back().format->channel_count, 2U);
+  }
+}
+
+TEST(DemuxerTest, AudioThatNoBrowserDecodesHasNoFramesAndLeavesTheVideoWhole) {
+  for (const char* options : {"-c:a mp2", "-c:a aac -af 'aformat=channel_layouts=5.1(side)'"}) {
+    const Tracks tracks =
+        demux_stream(run_ffmpeg(fmt::format("{} {} -t 1 -c:v libx264 {} -f mpegts", kPicture, kTone, options)));
+    EXPECT_THAT(tracks.video, SizeIs(25));
+    EXPECT_THAT(tracks.audio, IsEmpty());
+  }
+}
+
+class DemuxerEntryTest : public testing::TestWithParam<const char*> {};
+
+// With a period of 16 frames, the frame number of each recovery point is 0.
+INSTANTIATE_TEST_SUITE_P(X264, DemuxerEntryTest,
+                         testing::Values("open-gop=1:keyint=13", "open-gop=1:keyint=18:cabac=0:slices=2",
+                                         "open-gop=1:keyint=15:interlaced=1",
+                                         "open-gop=1:keyint=14:b-pyramid=strict:ref=6",
+                                         "intra-refresh=1:keyint=16:bframes=0", "intra-refresh=1:keyint=14",
+                                         "intra-refresh=1:keyint=15:bframes=0:cabac=0"));
+
+TEST_P(DemuxerEntryTest, StrictDecoderStartsAtEveryKeyframeAndReachesTheSamePictures) {
+  const Bytes media = run_ffmpeg(fmt::format(
+      "{} -frames 100 -c:v libx264 -threads 1 -x264-params b-adapt=0:scenecut=0:{} -f mpegts", kPicture, GetParam()));
+  const std::vector<std::string> expected_pictures = decode_pictures(media, "mpegts");
+  const std::vector<Frame> frames = demux_stream(media).video;
+  int entry_count = 0;
+  for (std::size_t start = 0; start < 60; ++start) {
+    if (frames.at(start).lead_in.empty()) continue;
+    ++entry_count;
+    Bytes stream;
+    for (const Bytes& picture : frames[start].lead_in) append_annex_b(stream, picture);
+    std::ptrdiff_t shown_count = 0;
+    bool is_adapted = true;
+    for (std::size_t index = start; index < frames.size(); ++index) {
+      const Frame& frame = frames[index];
+      is_adapted &= index == start || !frame.is_keyframe;
+      append_annex_b(stream, is_adapted && !frame.entry_data.empty() ? frame.entry_data : frame.data);
+      shown_count += frame.presentation_time >= frames[start].presentation_time ? 1 : 0;
+    }
+    // Intra refresh builds its picture up during one period.
+    if (std::string_view(GetParam()).starts_with("intra")) shown_count -= 20;
+    const std::vector<std::string> pictures = decode_pictures(stream, "h264");
+    ASSERT_GE(std::ssize(pictures), shown_count) << "keyframe " << start;
+    EXPECT_TRUE(std::equal(pictures.end() - shown_count, pictures.end(), expected_pictures.end() - shown_count))
+        << "keyframe " << start;
+  }
+  EXPECT_GE(entry_count, 2);
+}
+
+TEST(DemuxerTest, BreakReleasesTheLastFrameAndResumesAtAKeyframe) {
+  const Bytes media = run_ffmpeg(fmt::format("{} -t 1 -c:v libx264 -g 20 -sc_threshold 0 -f mpegts", kPicture));
+  Demuxer demuxer({"H.264"});
+  EXPECT_THAT(demuxer.read_segment(make_segment(media)).video_frames, SizeIs(24));
+  const Bytes without_first_keyframe(media.begin() + 10 * kTsPacketSize, media.end());
+  const DemuxedSegment result = demuxer.read_segment(make_segment(without_first_keyframe, {.is_discontinuity = true}));
+  EXPECT_TRUE(result.is_break);
+  EXPECT_THAT(result.video_frames_before_break, SizeIs(1));
+  ASSERT_THAT(result.video_frames, SizeIs(4));
+  EXPECT_TRUE(result.video_frames[0].is_keyframe);
+}
+
+TEST(DemuxerTest, FormatChangesWithTheSizeAndLevelButNotWithTheBitrate) {
+  const auto encode_clip = [](std::string_view options) {
+    return run_ffmpeg(
+        fmt::format("{} -frames 2 -c:v libx264 -level 30 -bufsize 600k -maxrate 300k -nal-hrd vbr {} -f mpegts",
+                    kPicture, options));
+  };
+  const Bytes first = encode_clip("");
+  for (const auto& [options, is_change] :
+       {std::pair{"-maxrate 600k", false}, {"-level 31", true}, {"-s 160x72", true}}) {
+    const std::vector<Frame> frames = demux_stream(join_bytes({first, encode_clip(options)})).video;
+    ASSERT_THAT(frames, SizeIs(4));
+    EXPECT_EQ(*frames.front().format != *frames.back().format, is_change) << options;
+  }
+}
+
+TEST(DemuxerTest, ListsEachAudioTrackWithItsLanguageAndWhetherItHasPackets) {
+  const DemuxedSegment result = Demuxer({"H.264"}).read_segment(make_segment(run_ffmpeg(
+      fmt::format("{} -map 0 -map 0 -map 0 -t 1 -c:a aac -metadata:s:0 language=eng -metadata:s:1 language=spa "
+                  "-bsf:1 noise=drop=1 -f mpegts",
+                  kTone))));
+  std::vector<std::pair<std::string, bool>> tracks;
+  tracks.reserve(result.audio_tracks.size());
+  for (const AudioTrack& track : result.audio_tracks) tracks.emplace_back(track.language, track.is_active);
+  EXPECT_THAT(tracks, ElementsAre(std::pair("eng", true), std::pair("spa", false), std::pair("", true)));
+}
+
+TEST(DemuxerTest, NamesVideoThatIsScrambledOrThatTheBrowserLacks) {
+  StreamBuilder builder;
+  Bytes frame = builder.build_frame(0s, true);
+  EXPECT_EQ(Demuxer({"HEVC"}).read_segment(make_segment(join_bytes({builder.build_tables(), frame}))).unplayable_video,
+            "H.264");
+  ts_set_scrambling(frame.data(), 2);
+  EXPECT_EQ(Demuxer({"H.264"}).read_segment(make_segment(join_bytes({builder.build_tables(), frame}))).unplayable_video,
+            "scrambled");
+}
+
+// The sample of ANSI/SCTE 35, Section 14.2.
+TEST(DemuxerTest, ReadsASpliceInsertAndIgnoresADamagedOne) {
+  Bytes payload{0,    0xFC, 0x30, 0x2F, 0x00, 0x00, 0x00, 0x00, 0x00, 0x00, 0xFF, 0xFF, 0xF0, 0x14, 0x05, 0x48, 0x00,
+                0x00, 0x8F, 0x7F, 0xEF, 0xFE, 0x73, 0x69, 0xC0, 0x2E, 0xFE, 0x00, 0x52, 0xCC, 0xF5, 0x00, 0x00, 0x00,
+                0x00, 0x00, 0x0A, 0x00, 0x08, 0x43, 0x55, 0x45, 0x49, 0x00, 0x00, 0x01, 0x35, 0x62, 0xDB, 0xA3, 0x0A};
+  StreamBuilder builder{.audio_stream_type = PMT_STREAMTYPE_SCTE_35};
+  const auto read_cues = [&] {
+    const Bytes media = join_bytes({builder.build_second(0s, true), builder.build_packets(builder.audio_pid, payload)});
+    return Demuxer({"H.264"}).read_segment(make_segment(media)).cues;
+  };
+  const std::vector<SpliceCue> cues = read_cues();
+  ASSERT_THAT(cues, SizeIs(1));
+  EXPECT_EQ(cues[0].event_id, 0x4800008FU);
+  EXPECT_EQ(cues[0].time, 0x07369C02E);
+  EXPECT_EQ(cues[0].duration, 0x00052CCF5);
+  EXPECT_TRUE(cues[0].is_out_of_network);
+  payload[20] ^= 1;
+  EXPECT_THAT(read_cues(), IsEmpty());
+}
+
+TEST(DemuxerTest, DamagedHeadersGiveOnlyFramesWithAFormat) {
+  const Bytes stream = run_ffmpeg(fmt::format(
+      "{} -frames 30 -s 32x32 -c:v libx264 -x264-params open-gop=1:keyint=6:b-adapt=0:scenecut=0 -f mpegts", kPicture));
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (unsigned trial = 0; trial < 1000; ++trial) {
+    Bytes media = stream;
+    for (int count = 0; count < 30; ++count) {
+      std::uint8_t* packet = &media[random() % (media.size() / kTsPacketSize) * kTsPacketSize];
+      if (ts_get_pid(packet) == kVideoPid) packet[4 + random() % 184] = random();
+    }
+    for (const Frame& frame : demux_stream(media, trial).video) ASSERT_GT(frame.format->width, 0U);
+  }
+}
+
+}  // namespace
+}  // namespace braidcast

@@ -1,0 +1,194 @@
+// The frames that a page has received, on the one timeline of its video element. Media after a break directly follows that
+// before it, so the timeline has no holes. Times are in seconds. It uses no DOM and reads no clock.
+
+// How far a fan can go back, unless the media is larger than MAX_SIZE bytes.
+const REPLAY_DURATION = 60;
+const MAX_SIZE = 100e6;
+// Older media is kept this much longer, for a replay that has started there.
+const EVICTION_DELAY = 5;
+// Timestamps that jump further without a flag are a break too.
+const MAX_BACKWARD_JUMP = 2;
+const MAX_FORWARD_JUMP = 10;
+// A decoder outputs a picture once it has got this many more.
+const DECODER_FRAME_COUNT = 3;
+// Audio plays alone once it is this far beyond the video.
+const MAX_VIDEO_PAUSE = 1.5;
+// The room before a keyframe for pictures that are decoded and not shown.
+export const LEAD_IN_DURATION = 0.005;
+
+/**
+ * Returns the index of the first of the ordered `items` that is later than `time`.
+ * @param {{time: number}[]} items
+ * @param {number} time
+ */
+export function findLaterIndex(items, time) {
+  let [low, high] = [0, items.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (items[middle].time > time) high = middle;
+    else low = middle + 1;
+  }
+  return low;
+}
+
+/**
+ * Returns the last of the ordered `items` that is not later than `time`, or else the first.
+ * @template {{time: number}} Item
+ * @param {Item[]} items
+ * @param {number} time
+ */
+function findItem(items, time) {
+  return items[Math.max(0, findLaterIndex(items, time) - 1)];
+}
+
+export class MediaTimeline {
+  /** @type {TimelineSegment[]} */
+  #segments = [];
+  /** @type {Frame[]} */
+  keyframes = []; // Each video frame links to the `next`.
+  /** @type {Map<number, Frame[]>} */
+  audioFrames = new Map(); // By the track's ID.
+  /** @type {TimedCue[]} */
+  cues = [];
+  /** @type {Frame | null} */
+  #lastVideoFrame = null;
+  /** @type {number | undefined} */
+  #offset; // From the timestamps since the latest break to the timeline.
+  #previousStart = 0; // Of the latest segment.
+  #requiresKeyframe = true;
+  breakTime = 0; // Of the latest.
+  videoEnd = 0;
+  audioEnd = 0;
+  hasEnded = false;
+
+  get end() {
+    return Math.max(this.videoEnd, this.audioEnd);
+  }
+
+  // The earliest position to seek to.
+  get start() {
+    return Math.max(this.#segments[0]?.time ?? 0, this.end - REPLAY_DURATION);
+  }
+
+  // Up to where an element can play before more arrives.
+  get playableEnd() {
+    if (!this.hasVideo(this.end) || this.hasEnded) return this.end;
+    return this.videoEnd - DECODER_FRAME_COUNT * this.#lastVideoFrame.duration;
+  }
+
+  /**
+   * Whether an element at `position` should have a video track. It would otherwise wait for video that has stopped.
+   * @param {number} position
+   */
+  hasVideo(position) {
+    if (this.keyframes.length === 0 || position < this.keyframes[0].time - MAX_VIDEO_PAUSE) return false;
+    const decoderDelay = DECODER_FRAME_COUNT * this.#lastVideoFrame.duration;
+    return position < this.videoEnd - 2 * decoderDelay || this.audioEnd < this.videoEnd + decoderDelay + MAX_VIDEO_PAUSE;
+  }
+
+  /** @param {number} position */
+  findSegment(position) {
+    return findItem(this.#segments, position);
+  }
+
+  /** @param {number} position */
+  findKeyframe(position) {
+    return findItem(this.keyframes, position);
+  }
+
+  /**
+   * Takes over the frames of `segment`, and changes their times. Returns nothing if it has no timestamp.
+   * @param {Segment} segment
+   */
+  appendSegment(segment) {
+    this.#appendVideo(segment.video_frames_before_break);
+    if (segment.is_break || this.hasEnded || this.#isJump(segment.start_time)) this.#offset = undefined;
+    this.hasEnded = segment.is_end;
+    const isBreak = this.#offset === undefined;
+    if (isBreak && segment.start_time === null) return undefined;
+    if (isBreak) this.#startPeriod(segment);
+    this.#appendVideo(segment.video_frames);
+    const tracks = segment.audio_tracks.map((track) => this.#appendAudio(track));
+    if (segment.start_time === null) return undefined;
+
+    const start = this.#previousStart = segment.start_time + this.#offset;
+    const time = Math.max(start, this.breakTime, this.#segments[this.#segments.length - 1]?.time ?? 0);
+    const programTimeMs = segment.program_time_ms === undefined ? undefined : segment.program_time_ms + 1000 * (time - start);
+    const size = segment.video_frames.reduce((sum, frame) => sum + frame.data.length, 0);
+    this.#segments.push({ time, size, tracks, programTimeMs });
+    for (const cue of segment.cues) this.#appendCue({ ...cue, time: cue.time === null ? time : Math.max(time, cue.time + this.#offset) });
+    this.#evictMedia();
+    return { start, isBreak };
+  }
+
+  /** @param {number | null} startTime */
+  #isJump(startTime) {
+    if (startTime === null || this.#offset === undefined) return false;
+    const time = startTime + this.#offset;
+    return time < this.#previousStart - MAX_BACKWARD_JUMP || time > this.end + MAX_FORWARD_JUMP;
+  }
+
+  /** @param {Segment} segment The first after a break. */
+  #startPeriod({ video_frames: frames, start_time: startTime }) {
+    const keyframe = frames.find((frame) => frame.is_keyframe);
+    const { end } = this;
+    if (this.#lastVideoFrame) this.#lastVideoFrame.duration += end - this.videoEnd;
+    // No decoding time may be negative.
+    const minTime = keyframe ? keyframe.time - keyframe.decode_time + (keyframe.lead_in ? LEAD_IN_DURATION : 0) : 0;
+    this.breakTime = Math.max(minTime, end);
+    this.#offset = this.breakTime - (keyframe?.time ?? startTime);
+    this.#requiresKeyframe = true;
+    this.cues = this.cues.filter((cue) => cue.time <= end);
+  }
+
+  /** @param {Frame[]} frames */
+  #appendVideo(frames) {
+    for (const frame of this.#offset === undefined ? [] : frames) {
+      if (this.#requiresKeyframe && !frame.is_keyframe) continue;
+      const previous = this.#lastVideoFrame;
+      frame.time += this.#offset;
+      frame.decode_time += this.#offset;
+      frame.startsDecoder = this.#requiresKeyframe || frame.format !== previous.format;
+      if (!this.#requiresKeyframe && frame.decode_time > previous.decode_time) previous.duration = frame.decode_time - previous.decode_time;
+      if (previous) previous.next = frame;
+      if (frame.is_keyframe) this.keyframes.push(frame);
+      this.#lastVideoFrame = frame;
+      this.#requiresKeyframe = false;
+      this.videoEnd = Math.max(this.videoEnd, frame.time + frame.duration);
+    }
+  }
+
+  /**
+   * @param {AudioTrackSegment} track
+   * @returns {AudioTrackState}
+   */
+  #appendAudio({ frames: newFrames, ...track }) {
+    if (!this.audioFrames.has(track.id)) this.audioFrames.set(track.id, []);
+    const frames = this.audioFrames.get(track.id);
+    for (const frame of newFrames) {
+      const previous = frames[frames.length - 1];
+      frame.time += this.#offset;
+      const isInOrder = frame.time + frame.duration > this.breakTime && frame.time > (previous?.time ?? -Infinity);
+      if (!isInOrder || frame.time > this.end + MAX_FORWARD_JUMP) continue;
+      if (previous) previous.next = frame;
+      frames.push(frame);
+      this.audioEnd = Math.max(this.audioEnd, frame.time + frame.duration);
+    }
+    return { ...track, format: frames[frames.length - 1]?.format };
+  }
+
+  /** @param {TimedCue} cue Encoders repeat a cue until its time. */
+  #appendCue(cue) {
+    const isRepetition = this.cues.some(({ time, data }) => time === cue.time && `${data}` === `${cue.data}`);
+    if (!isRepetition) this.cues.splice(findLaterIndex(this.cues, cue.time), 0, cue);
+  }
+
+  #evictMedia() {
+    let size = this.#segments.reduce((sum, segment) => sum + segment.size, 0);
+    const isOld = () => size > MAX_SIZE || this.#segments[1].time < this.end - REPLAY_DURATION - EVICTION_DELAY;
+    while (this.#segments.length > 1 && isOld()) size -= this.#segments.shift().size;
+    for (const items of [this.keyframes, this.cues, ...this.audioFrames.values()]) {
+      items.splice(0, findLaterIndex(items, this.#segments[0].time) - 1);
+    }
+  }
+}

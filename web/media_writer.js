@@ -1,0 +1,171 @@
+// Keeps one MediaSource filled from a MediaTimeline, around the position of its element. The browser holds only seconds of
+// media, so every seek writes that anew. A MediaSource cannot gain or lose a track, so such a change needs another writer.
+
+import { getMediaSourceClass } from './codecs.js';
+import { findLaterIndex } from './media_timeline.js';
+import { AudioReader, SILENCE_FORMAT, VideoReader } from './sample_readers.js';
+import { TrackBuffer } from './track_buffer.js';
+
+// In seconds from the element's position.
+const WRITE_DURATION = 10;
+const KEPT_DURATION = 1;
+const REMOVAL_INTERVAL = 2;
+// When the element has less audio than the first, silence fills it up to the second.
+const MIN_AUDIO_DURATION = 0.1;
+const FILLED_AUDIO_DURATION = 0.5;
+// An audio decoder needs the frames before the first one that is heard.
+const AUDIO_PREROLL = 0.1;
+const MAX_UNSHOWN_FRAME_COUNT = 12;
+
+export class MediaWriter {
+  #video;
+  #timeline;
+  #audioSelector;
+  #handleError;
+  #source = new (getMediaSourceClass())();
+  #url = URL.createObjectURL(this.#source);
+  /** @type {{video?: TrackBuffer, audio?: TrackBuffer}} */
+  #buffers = {};
+  /** @type {VideoReader | null} */
+  #videoReader = null;
+  /** @type {AudioReader | null} */
+  #audioReader = null;
+  /** @type {number | null} */
+  #pendingPosition = null; // The element gets it once its buffers have no other media.
+  #isClearing = false;
+  #removalTime = 0;
+  requestedPosition = NaN; // Of the latest seek.
+  tracks;
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {import('./media_timeline.js').MediaTimeline} timeline
+   * @param {import('./audio_selector.js').AudioSelector} audioSelector
+   * @param {{hasVideo: boolean, hasAudio: boolean}} tracks
+   * @param {(message: string) => void} handleError
+   */
+  constructor(video, timeline, audioSelector, tracks, handleError) {
+    this.#video = video;
+    this.#timeline = timeline;
+    this.#audioSelector = audioSelector;
+    this.#handleError = handleError;
+    this.tracks = tracks;
+    this.#source.onsourceopen = () => {
+      this.#source.onsourceopen = null;
+      this.#source.duration = Infinity;
+      this.writeSamples();
+    };
+    // A ManagedMediaSource opens only with this, or with another source for AirPlay.
+    if (!window.MediaSource) video.disableRemotePlayback = true;
+    video.src = this.#url;
+  }
+
+  get position() {
+    return this.#pendingPosition ?? this.#video.currentTime;
+  }
+
+  get isSeeking() {
+    return this.#pendingPosition !== null || this.#video.seeking;
+  }
+
+  // Up to where audio has been written.
+  get audioTime() {
+    return this.#audioReader?.time ?? 0;
+  }
+
+  destroy() {
+    this.#source.onsourceopen = null;
+    for (const buffer of Object.values(this.#buffers)) buffer.destroy();
+    URL.revokeObjectURL(this.#url);
+    this.#video.removeAttribute('src');
+    this.#video.load();
+  }
+
+  /** @param {number} position */
+  seekTo(position) {
+    const keyframe = this.tracks.hasVideo ? this.#timeline.findKeyframe(position) : undefined;
+    // Rounding must not select the picture before a keyframe.
+    this.#pendingPosition = this.#removalTime = Math.max(position, (keyframe?.time ?? 0) + 0.001);
+    this.#videoReader = keyframe && new VideoReader(keyframe);
+    const audioTime = Math.max(0, this.#pendingPosition - AUDIO_PREROLL);
+    this.#audioReader = this.tracks.hasAudio ? new AudioReader(this.#timeline, this.#audioSelector, audioTime) : null;
+    this.#isClearing = Object.keys(this.#buffers).length > 0;
+    for (const buffer of Object.values(this.#buffers)) buffer.removeSamples(Infinity);
+    this.writeSamples();
+  }
+
+  // Call when the timeline has grown, and regularly.
+  writeSamples() {
+    if (this.#source.readyState === 'closed' || this.#video.error) return;
+    if (this.#isClearing && !this.#isIdle) return;
+    this.#isClearing = false;
+    if (this.#videoReader?.isInterrupted) return this.seekTo(this.position);
+    const { position } = this;
+    const isWaiting = this.isSeeking || this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA;
+    const blockingFrame = this.#videoReader?.blockingFrame;
+    // An element waits a few frames before the end of its video.
+    const frameCount = isWaiting ? MAX_UNSHOWN_FRAME_COUNT : 1;
+    if (blockingFrame && position > blockingFrame.time - frameCount * blockingFrame.duration) return this.seekTo(blockingFrame.time);
+    const isPaused = this.#video.paused && this.#video.played.length > 0 && !this.isSeeking;
+    const endTime = isPaused ? 0 : Math.floor(position) + WRITE_DURATION;
+    const requiredAudioTime = isWaiting || this.audioTime < position + MIN_AUDIO_DURATION ? position + FILLED_AUDIO_DURATION : 0;
+    this.#applyPendingPosition();
+    // The element would otherwise show a picture from before the position.
+    const videoEndTime = this.#pendingPosition === null ? endTime : -Infinity;
+    const samples = { video: this.#videoReader?.readSamples(videoEndTime), audio: this.#audioReader?.readSamples(endTime, requiredAudioTime) };
+    if (this.#appendSamples(samples)) this.#maintainBuffers();
+  }
+
+  get #hasWrittenAll() {
+    return (this.#videoReader?.isAtEnd ?? true) && (this.#audioReader?.isAtEnd ?? true);
+  }
+
+  get #isIdle() {
+    return Object.values(this.#buffers).every((buffer) => buffer.isIdle);
+  }
+
+  /**
+   * Returns false after an error.
+   * @param {{video?: Sample[], audio?: Sample[]}} samples
+   */
+  #appendSamples(samples) {
+    const names = /** @type {const} */ (['video', 'audio']).filter((name) => samples[name]);
+    const formats = { video: this.#videoReader?.format, audio: samples.audio?.[0]?.format ?? SILENCE_FORMAT };
+    const handlers = { handleIdle: () => this.writeSamples(), handleError: this.#handleError };
+    for (const name of names) {
+      try {
+        this.#buffers[name] ??= new TrackBuffer(this.#source, formats[name], handlers);
+      } catch ({ message }) {
+        this.#handleError(`${name}: ${message}`);
+        return false;
+      }
+    }
+    for (const name of names) this.#buffers[name].appendSamples(samples[name]);
+    return true;
+  }
+
+  #applyPendingPosition() {
+    const timeline = this.#timeline;
+    if (this.#source.readyState === 'open') this.#source.setLiveSeekableRange(timeline.start, Math.max(timeline.start, timeline.end, this.position));
+    if (this.#pendingPosition !== null && this.#video.readyState >= HTMLMediaElement.HAVE_METADATA) {
+      this.#video.currentTime = this.requestedPosition = this.#pendingPosition;
+      this.#pendingPosition = null;
+    }
+  }
+
+  #maintainBuffers() {
+    if (!this.#isIdle || this.#source.readyState !== 'open' || this.#pendingPosition !== null) return;
+    if (this.#timeline.hasEnded && this.#hasWrittenAll) this.#source.endOfStream();
+    else if (!this.isSeeking && this.position > this.#removalTime + REMOVAL_INTERVAL) this.#removePlayedSamples();
+  }
+
+  // A removal extends to the next keyframe, and can take that group of pictures too if it has leading pictures.
+  #removePlayedSamples() {
+    this.#removalTime = this.position;
+    const { keyframes } = this.#timeline;
+    const keptTime = this.position - KEPT_DURATION;
+    const endTime = this.tracks.hasVideo ? keyframes[findLaterIndex(keyframes, keptTime) - 2]?.time : keptTime;
+    if (!(endTime > 0)) return;
+    for (const buffer of Object.values(this.#buffers)) buffer.removeSamples(endTime);
+  }
+}

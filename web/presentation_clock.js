@@ -1,0 +1,57 @@
+// Says which position of a MediaTimeline is live. Times are in seconds. It reads no clock itself.
+
+// Segments reach the publisher with some jitter. All fans take the median of the same ones, and so agree.
+const INGEST_WINDOW = 8;
+const ARRIVAL_WINDOW = 3;
+const LAG_WINDOW = 30;
+// For the way from the encoder to the publisher, for reordered pictures and for the display.
+const PRESENTATION_LEAD = 0.15;
+// From a segment's arrival until the element can play it, with the jitter of both.
+const APPEND_DURATION = 0.15;
+// A viewer releases each segment at least this long before its presentation time.
+const MIN_RELEASE_LEAD = 0.2;
+
+/** @param {number[]} values */
+export function computeMedian(values) {
+  return [...values].sort((first, second) => first - second)[(values.length - 1) >> 1];
+}
+
+export class PresentationClock {
+  /** @type {{arrivalTime: number, ingestOffset: number, age: number, lag: number}[]} */
+  #samples = [];
+  #offset = Infinity; // From a position to the time at which it is live.
+  delay = 0; // From the ingest until then.
+
+  /** @param {number} now */
+  getLivePosition(now) {
+    return now - this.#offset;
+  }
+
+  /**
+   * For a source whose segments have no presentation time.
+   * @param {number} now
+   * @param {number} position
+   */
+  setLivePosition(now, position) {
+    this.#offset = now - position;
+  }
+
+  /**
+   * `start` is the segment's position, and `lag` how much of its end cannot be played before the next one arrives.
+   * @param {number} now
+   * @param {{start: number, presentationTime: number, liveDelay: number, lag: number, isBreak: boolean, isPreroll: boolean}} segment
+   */
+  recordSegment(now, { start, presentationTime, liveDelay, lag, isBreak, isPreroll }) {
+    const ingestTime = presentationTime - liveDelay;
+    if (isBreak) for (const sample of this.#samples) sample.ingestOffset = NaN;
+    const age = isPreroll ? 0 : Math.min(now - ingestTime, liveDelay - MIN_RELEASE_LEAD);
+    this.#samples.push({ arrivalTime: now, ingestOffset: ingestTime - start, age, lag });
+    /** @param {number} duration */
+    const listSamples = (duration) => this.#samples.filter(({ arrivalTime }) => now - arrivalTime <= duration);
+    this.#samples = listSamples(LAG_WINDOW);
+    // The second applies if segments arrive only just before their presentation time, as those of `watch` do.
+    this.delay = Math.max(liveDelay - PRESENTATION_LEAD, APPEND_DURATION +
+      Math.min(...listSamples(ARRIVAL_WINDOW).map((sample) => sample.age)) + Math.max(...this.#samples.map((sample) => sample.lag)));
+    this.#offset = this.delay + computeMedian(listSamples(INGEST_WINDOW).map((sample) => sample.ingestOffset).filter(Number.isFinite));
+  }
+}
