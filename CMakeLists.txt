@@ -21,7 +21,7 @@ find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 
 # In dependency order: a module links only to modules before it.
-foreach(module ${VIEWER_CORE_MODULES} serve replicate publisher seeder media webtransport websocket runtime capi testbed cli)
+foreach(module ${VIEWER_CORE_MODULES} serve replicate publisher seeder media webtransport websocket runtime capi testbed audience cli)
   add_subdirectory(src/${module})
 endforeach()
 

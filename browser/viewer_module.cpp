@@ -56,6 +56,10 @@ std::string get_input_text() { return {input.begin(), input.end()}; }
   instance->get_viewer().renew_token(read_clock(), parse_viewer_token(get_input_text()));
 }
 
+[[clang::export_name("reportStall")]] void report_stall(double duration_ms, bool is_continuation) {
+  instance->get_viewer().report_stall(from_milliseconds(duration_ms), is_continuation);
+}
+
 [[clang::export_name("verifyClock")]] void verify_clock() { instance->get_viewer().verify_clock(read_clock()); }
 
 // Returns the milliseconds until the next call is due. Any other call may shorten that time.

@@ -44,7 +44,8 @@ install_units(watch --token-file viewer.token cdn.secret)
 
 install(DIRECTORY ../issuers DESTINATION ${data_directory} REGEX "__pycache__|tsconfig" EXCLUDE)
 install(DIRECTORY examples ../examples ../scenarios DESTINATION ${data_directory})
-install(FILES ../monitoring/alerts.yml ../monitoring/prometheus.yml DESTINATION ${data_directory}/monitoring)
+install(FILES ../monitoring/alerts.yml ../monitoring/dashboard.json ../monitoring/prometheus.yml
+        DESTINATION ${data_directory}/monitoring)
 install(DIRECTORY ../build-browser/site/ DESTINATION ${data_directory}/browser OPTIONAL)  # From `make browser`.
 install(DIRECTORY ../docs TYPE DOC)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)

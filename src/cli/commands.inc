@@ -10,6 +10,7 @@ BRAIDCAST_COMMAND("publish", configure_publish_command, "Cut an MPEG-TS stream i
 BRAIDCAST_COMMAND("seed", configure_seed_command, "Hold the last 30 s of the stream and serve it to viewers")
 BRAIDCAST_COMMAND("watch", configure_watch_command, "Pull the stream from several seeders for a player")
 BRAIDCAST_COMMAND("status", configure_status_command, "Show the live seeders, their load and the spare capacity")
+BRAIDCAST_COMMAND("audience-report", configure_audience_report_command, "Count the viewers and their quality from the session logs")
 BRAIDCAST_COMMAND("load", configure_load_command, "Host many verifying viewers and write a report")
 BRAIDCAST_COMMAND("sim", configure_sim_command, "Run a scenario in virtual time and check the promises")
 BRAIDCAST_COMMAND("lab", configure_lab_command, "Run a scenario on real processes, on one machine or several")

@@ -26,8 +26,8 @@ void ReportOptions::add_options(CLI::App& parser) {
   parser.add_option("--html", html_path_, "Write the report as a page with plots")->type_name("FILE");
 }
 
-void ReportOptions::check_report_paths() const {
-  check_output_path("--report", report_path_, kJsonReportFormat);
+void ReportOptions::check_report_paths(const OutputFormat& json_format) const {
+  check_output_path("--report", report_path_, json_format);
   check_output_path("--html", html_path_, kHtmlReportFormat);
   check_distinct_outputs("--report", report_path_, "--html", html_path_);
 }

@@ -6,6 +6,7 @@
 #include "cli/state_directory.h"
 #include "cli/websocket_options.h"
 #include "common/error.h"
+#include "runtime/logging/output_check.h"
 #include "runtime/loop/core_count.h"
 #include "runtime/revocation/revocation_database.h"
 #include "runtime/seeder/memory_limit.h"
@@ -19,6 +20,7 @@ namespace {
 struct SeedOptions {
   ServerOptions server;
   WebSocketOptions websocket;
+  SessionLogSettings session_log;
   std::vector<std::string> publishers;
   std::vector<std::string> peers;
   std::string advertised_address;
@@ -44,6 +46,12 @@ void add_seed_options(CLI::App& parser, const std::shared_ptr<SeedOptions>& opti
   parser.add_option("--site", options->site, "Name of its data center; about three copies of a stream enter each")
       ->type_name("NAME");
   add_websocket_options(parser, options->websocket);
+  CLI::Option* session_log =
+      parser
+          .add_option("--session-log", options->session_log.path, "Append the viewers' sessions, for audience-report")
+          ->type_name("FILE");
+  parser.add_flag("--session-log-addresses", options->session_log.has_addresses, "Also record the viewers' addresses")
+      ->needs(session_log);
   add_number_option(
       parser, "--threads", options->thread_count, 1, kMaxServingThreadCount,
       "Threads that serve clients; they share the upload cap. Default: one per 4 Gbit/s of it, up to one per core");
@@ -95,6 +103,8 @@ SeederSettings reload_settings(const Endpoint& local_endpoint) {
 
 int run_seed_command(const SeedOptions& options, bool has_config_file) {
   RoleConfig role = make_server_role_config(options.server);
+  role.session_log = options.session_log;
+  check_distinct_outputs("--session-log", role.session_log.path, "--events", role.events_path);
   const Endpoint local_endpoint = role.host.socket.local_endpoint;
   auto [config, names, websocket] = make_settings(options, local_endpoint);
   config.key = read_seeder_key(options.server.key_path);

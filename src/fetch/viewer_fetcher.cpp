@@ -57,15 +57,20 @@ bool can_take_report(TimePoint now, const Path& path) {
 ViewerFetcher::ViewerFetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver& observer)
     : Fetcher(config, output, observer, kViewerPollIntervals),
       phase_(Random(derive_random_seed(config.entropy, "phase")).draw_fraction()),
-      start_monitor_(output) {}
+      start_monitor_(output),
+      quality_meter_(derive_random_seed(config.entropy, "session id"), config.credential.claims.is_in_session, output) {
+}
 
 void ViewerFetcher::switch_stream(TimePoint now, const Credential& credential, const Verifier& verifier) {
+  const ClientReport report{.quality = quality_meter_.make_final_report(now)};
   for (auto& path : state_.paths) {
     const bool has_jobs = !path->get_jobs().empty();
     get_job_table().release_jobs(*path);
-    if (has_jobs && path->is_open())
-      send_message(now, *path, {.is_playing = is_playing_, .report = make_client_report(*path, state_.senders, {})});
+    if ((has_jobs || quality_meter_.is_recipient(*path)) && path->is_open())
+      send_message(now, *path,
+                   {.is_playing = is_playing_, .report = make_client_report(*path, state_.senders, report)});
   }
+  quality_meter_.restart_session(now);
   replace_subscription(now, credential, verifier);
   edge_verifier_ = {};
   epoch_gate_.reset_state();
@@ -254,7 +259,8 @@ void ViewerFetcher::send_requests(TimePoint now) {
     paths = {std::ranges::min(paths, {}, &Path::get_last_send_time)};
   }
   for (Path* path : paths) {
-    const ClientReport counts = can_take_report(now, *path) ? take_unsent_report() : ClientReport{};
+    ClientReport counts = can_take_report(now, *path) ? take_unsent_report() : ClientReport{};
+    counts.quality = quality_meter_.take_due_report(now, *path, state_, can_take_report);
     const ClientState client_state{.pacing_rate = pacing_rate,
                                    .needs_announcements = needs_announcements,
                                    .is_playing = is_playing_,

@@ -4,6 +4,7 @@
 #include "fetch/epoch_gate.h"
 #include "fetch/fetcher.h"
 #include "fetch/outage_detector.h"
+#include "fetch/quality_meter.h"
 #include "fetch/reliable/reliable_job_monitor.h"
 #include "fetch/reliable/reliable_scheduler.h"
 #include "fetch/schedule/request_scheduler.h"
@@ -44,6 +45,7 @@ class ViewerFetcher final : public Fetcher {
   void set_latest_start_time(TimePoint time) { state_.subscription.latest_start_time = time; }
   // Counts a segment for the next report to a sender.
   void report_segment(bool is_played);
+  QualityMeter& get_quality_meter() { return quality_meter_; }
   ClientReport take_unsent_report() { return std::exchange(unsent_report_, {}); }
   // Whether the viewer has played, or has been granted the whole stream. From then on an overload does not turn it
   // away.
@@ -81,6 +83,7 @@ class ViewerFetcher final : public Fetcher {
   ReliableJobMonitor reliable_monitor_{state_, state_.delivery};
   ReliableScheduler reliable_scheduler_{state_, get_job_table(), phase_};
   StartMonitor start_monitor_;
+  QualityMeter quality_meter_;
   ClientReport unsent_report_;
   TimePoint epoch_time_ = kDistantPast;
   TimePoint uplink_idle_time_ = kDistantPast;

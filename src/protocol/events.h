@@ -45,9 +45,11 @@ struct PlayedEvent {
 
 enum class SkipReason : std::uint8_t { kIncomplete, kUnpublished, kLate, kCongestion, kNoKeyframe, kPossibleRepeat };
 
+inline constexpr std::array kSkipReasonNames{"incomplete", "unpublished", "late",
+                                             "congestion", "no_keyframe", "possible_repeat"};
+
 constexpr const char* format_skip_reason(SkipReason reason) {
-  constexpr std::array kNames{"incomplete", "unpublished", "late", "congestion", "no_keyframe", "possible_repeat"};
-  return kNames.at(static_cast<std::size_t>(reason));
+  return kSkipReasonNames.at(static_cast<std::size_t>(reason));
 }
 
 struct SkippedEvent {

@@ -20,6 +20,7 @@ enum class ExtensionType : std::uint8_t {
   kRebinding = 12,
   kStreamListCursor = 14,
   kWebSocketUrl = 64,
+  kQualityReport = 66,
   kTest = 254,  // No release assigns it a meaning, like the GREASE values of RFC 8701.
 };
 

@@ -8,6 +8,7 @@
 
 #include "protocol/corruption_flags.h"
 #include "protocol/keys.h"
+#include "protocol/quality_report.h"
 #include "protocol/records.h"
 #include "protocol/segment_set.h"
 #include "protocol/stream_list_entry.h"
@@ -201,6 +202,7 @@ struct ClientReport {
   std::uint8_t played_count = 0;
   std::uint8_t skipped_count = 0;
   bool has_corrupt_packet = false;  // A packet of this path failed verification. Only a closing request carries it.
+  std::optional<QualityReport> quality;  // Omitted from a request that has no space for it.
 };
 
 inline constexpr Duration kConnectionIdleTimeout = 5s;

@@ -35,6 +35,26 @@ void read_timing(WireReader& reader, RequestTiming& timing, std::span<Job> jobs)
   for (std::size_t index = 0; index < jobs.size(); ++index) jobs[index].is_train = (train_mask >> index & 1) != 0;
 }
 
+// Each field is a varint of up to 5 bytes.
+constexpr std::size_t kMaxQualityReportSize = kExtensionHeaderSize + 11 + 5 * kQualityFields.size();
+
+void write_quality_report(WireWriter& writer, const QualityReport& report) {
+  writer.write_u64(report.session_id);
+  writer.write_u8(static_cast<std::uint8_t>(report.transport));
+  writer.write_u8(pack_flags(report.is_final));
+  writer.write_u8(report.last_skip_reason);
+  for (const QualityField& field : kQualityFields) writer.write_varint(report.*field.member);
+}
+
+void read_quality_report(WireReader& reader, QualityReport& report) {
+  report.session_id = reader.read_u64();
+  report.transport = reader.read_bounded(SessionTransport::kWebSocket);
+  reader.read_flags(report.is_final);
+  report.last_skip_reason = reader.read_u8();
+  for (const QualityField& field : kQualityFields)
+    report.*field.member = static_cast<std::uint32_t>(reader.read_varint(UINT32_MAX));
+}
+
 bool has_viewer_age(const Request& request) { return request.opening && request.opening->claims.viewer_limit > 0; }
 
 }  // namespace
@@ -85,6 +105,10 @@ ByteView encode_message(const Request& request, const MessageKey& key, MessageBu
       write_client_claims(writer, request.rebinding->claims);
     });
   }
+  if (request.report.quality && writer.get_remaining_size() > kMaxQualityReportSize + kMacSize) {
+    writer.write_extension(ExtensionType::kQualityReport,
+                           [&] { write_quality_report(writer, *request.report.quality); });
+  }
   return finish_message(writer, key);
 }
 
@@ -122,6 +146,10 @@ void read_message(WireReader& reader, Request& request) {
     if (type == ExtensionType::kRebinding) {
       request.rebinding = ConnectionRebinding{value.read_u64(), read_client_claims(value)};
       value.require_condition(!has_opening);
+      return true;
+    }
+    if (type == ExtensionType::kQualityReport) {
+      read_quality_report(value, request.report.quality.emplace());
       return true;
     }
     if (type != ExtensionType::kRequiredRate) return false;

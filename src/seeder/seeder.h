@@ -29,6 +29,7 @@ struct SeederConfig {
   std::vector<Endpoint> peers;  // From which it learns of the named streams. It may be among them.
   std::optional<DataSize> memory_size;        // What the process may use. Unlimited if unset.
   std::optional<WebSocketUrl> websocket_url;  // At which its driver accepts viewers.
+  SessionSink* session_sink = nullptr;
 };
 
 // The base is that of the default stream, or without one that of any stream that accepts viewers.

@@ -39,6 +39,7 @@ Server::Server(const ServerConfig& config, NodeOutput& output)
       upload_budget_{config.upload_cap, config.upload_cap},
       authenticator_(config),
       viewer_reporter_(config.key, config.unix_time_offset),
+      session_recorder_(config.session_sink),
       member_sampler_(derive_random_seed(config.entropy, "server member sample")),
       ledger_(config.accepts_viewers),
       output_(output),
@@ -363,6 +364,10 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
 
   streams_[connection.stream_index].reported_counts +=
       connection.report_totals.apply_report(request.report, statistics_);
+  if (request.report.quality) {
+    session_recorder_.add_report(now, get_unix_time_offset(), connection,
+                                 streams_[connection.stream_index].content->get_stream_name(), *request.report.quality);
+  }
   if (request.is_closing && request.report.has_corrupt_packet && connection.has_sent_media &&
       connection.role == Claims::Role::kViewer) {
     ++statistics_.corruption_report_count;
@@ -376,6 +381,7 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
 
 void Server::close_connection(TimePoint now, std::uint32_t index) {
   Connection& connection = connections_[index];
+  session_recorder_.remove_connection(connection.id, find_connection_end(now, connection));
   scheduler_.remove_connection(index);
   release_grant(index);
   reserve_transport_overhead(now, connection);
@@ -387,6 +393,15 @@ void Server::close_connection(TimePoint now, std::uint32_t index) {
   BRAIDCAST_ASSERT(connection_indexes_.size() + free_indexes_.size() == connections_.size());
   BRAIDCAST_ASSERT(std::ssize(connection_indexes_) == statistics_.seeder_count + statistics_.viewer_count);
   BRAIDCAST_ASSERT(!connection_indexes_.empty() || ledger_.get_committed_rate() == DataRate{});
+}
+
+ConnectionEnd Server::find_connection_end(TimePoint now, const Connection& connection) const {
+  const std::string_view stream_name = streams_[connection.stream_index].content->get_stream_name();
+  if (const auto reason = host_state_.denials.find_reason(connection.get_claims(), stream_name))
+    return reason == Refusal::Reason::kViewerLimit ? ConnectionEnd::kViewerLimit : ConnectionEnd::kRevokedToken;
+  if (connection.is_shed) return ConnectionEnd::kShed;
+  if (connection.end_time <= now) return ConnectionEnd::kExpiredToken;
+  return connection.get_expiry_time() <= now ? ConnectionEnd::kTimeout : ConnectionEnd::kNone;
 }
 
 void Server::close_denied_connections(TimePoint now) {

@@ -14,6 +14,7 @@
 #include "serve/hello_filter.h"
 #include "serve/member_sampler.h"
 #include "serve/send_scheduler.h"
+#include "serve/session_recorder.h"
 #include "serve/viewer_reporter.h"
 
 namespace braidcast {
@@ -100,6 +101,7 @@ class Server final : public ContentSink {
   bool migrate_connection(TimePoint now, const Endpoint& source, const Request& request, Connection& connection);
   void apply_newest_request(TimePoint now, const Request& request, std::uint32_t index);
   void close_connection(TimePoint now, std::uint32_t index);
+  [[nodiscard]] ConnectionEnd find_connection_end(TimePoint now, const Connection& connection) const;
   void close_denied_connections(TimePoint now);
   void detect_stall(TimePoint now);
   void update_estimates(TimePoint now);
@@ -143,6 +145,7 @@ class Server final : public ContentSink {
   ServerStatistics statistics_;
   Authenticator authenticator_;
   ViewerReporter viewer_reporter_;
+  SessionRecorder session_recorder_;
   MemberSampler member_sampler_;
   CapacityEstimator estimator_;  // Of what the link loses below the host's `uplink_fraction`.
   CorruptionMonitor corruption_monitor_;

@@ -2,6 +2,7 @@
 
 #include "common/units.h"
 #include "protocol/messages.h"
+#include "serve/session_record.h"
 
 namespace braidcast {
 
@@ -18,6 +19,7 @@ struct ServerConfig {
   bool accepts_viewers = true;
   Duration unix_time_offset{};  // Unix time minus the node's time, for token expiry.
   ProcessId process_id = 0;     // The same in all servers of a process.
+  SessionSink* session_sink = nullptr;
 };
 
 }  // namespace braidcast

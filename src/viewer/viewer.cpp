@@ -42,11 +42,13 @@ Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
       playout_(make_playout()) {
   set_websocket_urls(config.websocket_urls);
   selector_.get_pool().select_transport(config.transport);
+  fetcher_.get_quality_meter().set_transport(config.transport);
 }
 
 std::unique_ptr<Playout> Viewer::make_playout() {
-  return std::make_unique<Playout>(config_.live_delay, config_.token.content_secret, fetcher_, output_,
-                                   config_.outlives_stream, config_.releases_early, config_.adapts_live_delay);
+  return std::make_unique<Playout>(config_.live_delay, config_.token.content_secret, fetcher_,
+                                   fetcher_.get_quality_meter(), config_.outlives_stream, config_.releases_early,
+                                   config_.adapts_live_delay);
 }
 
 void Viewer::switch_stream(TimePoint now, std::string_view name) {
@@ -112,6 +114,7 @@ void Viewer::finish_renewal(TimePoint now, std::string error) {
   if (error.empty()) {
     config_.token = is_idle_ ? next_token_ : select_stream(next_token_, name);
     fetcher_.renew_token(now, make_credential(config_, config_.token));
+    fetcher_.get_quality_meter().begin_period();
     selector_.get_pool().invalidate_offers();
     refusals_ = RefusalMonitor(config_.token.credential.claims, refusals_.get_bootstrap_count());
   }
@@ -128,6 +131,7 @@ void Viewer::probe_seeder(TimePoint now, const Endpoint& seeder) {
 
 void Viewer::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (is_finished_) return;
+  fetcher_.get_quality_meter().advance_time(now);
   fetcher_.receive_datagram(now, datagram);
   if (renewal_query_) renewal_query_->receive_datagram(now, datagram);
   if (list_query_) list_query_->receive_datagram(now, datagram);
@@ -136,6 +140,7 @@ void Viewer::receive_datagram(TimePoint now, const Datagram& datagram) {
 void Viewer::process_timeouts(TimePoint now) {
   if (is_finished_) return;
   last_call_time_ = now;
+  fetcher_.get_quality_meter().advance_time(now);
   process_queries(now);
   if (is_idle_) return;
   epoch_reporter_->send_recorded_commit(now);
@@ -167,8 +172,11 @@ void Viewer::finish_viewer(TimePoint now, std::string error) {
   // The sender that is likeliest to be alive gets the last report.
   const auto get_priority = [](const auto& path) { return std::pair(path->is_open(), path->get_last_receive_time()); };
   while (!fetcher_.get_paths().empty()) {
-    const Endpoint endpoint = (*std::ranges::max_element(fetcher_.get_paths(), {}, get_priority))->get_endpoint();
-    fetcher_.remove_sender(now, endpoint, fetcher_.take_unsent_report());
+    const Path& path = **std::ranges::max_element(fetcher_.get_paths(), {}, get_priority);
+    ClientReport report = fetcher_.take_unsent_report();
+    // A connection that is not open may still belong to the previous stream.
+    if (path.is_open()) report.quality = fetcher_.get_quality_meter().make_final_report(now);
+    fetcher_.remove_sender(now, Endpoint(path.get_endpoint()), report);
   }
   output_.emit_event(FinishedEvent{std::move(error)});
 }
@@ -219,6 +227,7 @@ void Viewer::handle_part(TimePoint now, const PartPointer& part) { playout_->add
 
 void Viewer::handle_commit(TimePoint now, const Commit& commit) {
   if (commit.descriptor.segment > newest_commit_.descriptor.segment) newest_commit_ = commit;
+  if (!commit.flags.is_end_of_stream) fetcher_.get_quality_meter().record_stream_state(true);
   playout_->add_commit(now, commit);
 }
 
@@ -234,6 +243,7 @@ void Viewer::handle_edge(TimePoint now, const SegmentDescriptor& descriptor) {
 void Viewer::handle_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome) {
   stream_verifier_.add_certificate(welcome.certificate);
   has_stream_started_ |= welcome.has_open_stream;
+  fetcher_.get_quality_meter().record_stream_state(welcome.has_open_stream);
   playout_->add_welcome(now, welcome);
   playout_->add_offer(offer);
   selector_.add_welcome(now, offer, welcome);
@@ -241,6 +251,7 @@ void Viewer::handle_welcome(TimePoint now, const ConnectionOffer& offer, const W
 }
 
 void Viewer::handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) {
+  if (refusal.reason == Refusal::Reason::kUnknownStream) fetcher_.get_quality_meter().record_stream_state(false);
   refusals_.add_refusal(now, source, refusal);
 }
 

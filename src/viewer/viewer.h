@@ -95,6 +95,11 @@ class Viewer : public Node, private FetchObserver {
   void renew_token(TimePoint now, const ViewerToken& token);
   // Leads to one StreamListEvent, which also answers the calls until then.
   void request_stream_list(TimePoint now);
+  // For a player that has waited for media during `duration`, after its first picture and apart from skips. It may
+  // report a long stall in pieces, of which all but the first are continuations. Only the session log uses it.
+  void report_stall(Duration duration, bool is_continuation = false) {
+    fetcher_.get_quality_meter().add_player_stall(duration, is_continuation);
+  }
   // With the name and the content secret of the present stream.
   [[nodiscard]] const ViewerToken& get_token() const { return config_.token; }
 
@@ -109,6 +114,7 @@ class Viewer : public Node, private FetchObserver {
   void set_websocket_urls(const std::vector<WebSocketUrl>& urls) { selector_.get_pool().set_bootstrap_urls(urls); }
   // From now on, the viewer probes and adds senders only on `transport`, and replaces its other senders one by one.
   void select_transport(TimePoint now, Transport transport) {
+    fetcher_.get_quality_meter().set_transport(transport);
     if (!is_finished_) selector_.select_transport(now, transport);
   }
   // Null unless `endpoint` is a WebSocket destination of this viewer. The output may call it.

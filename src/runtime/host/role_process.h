@@ -4,14 +4,16 @@
 #include "runtime/host/node_host.h"
 #include "runtime/host/reloader.h"
 #include "runtime/logging/event_log.h"
+#include "runtime/logging/session_log.h"
 #include "runtime/monitoring/monitor_server.h"
 
 namespace braidcast {
 
 struct RoleConfig {
-  NodeHostConfig host;          // Its `handle_event` observes each event before the role handles it.
-  std::string events_path;      // Empty for none.
-  std::string metrics_address;  // HOST:PORT, or empty for none.
+  NodeHostConfig host;             // Its `handle_event` observes each event before the role handles it.
+  std::string events_path;         // Empty for none.
+  std::string metrics_address;     // HOST:PORT, or empty for none.
+  SessionLogSettings session_log;  // Of a seeder.
 };
 
 class RoleProcess {

@@ -4,6 +4,8 @@
 #include <poll.h>
 
 #include <condition_variable>
+#include <filesystem>
+#include <fstream>
 #include <mutex>
 
 namespace braidcast {
@@ -17,8 +19,16 @@ void remove_partial_line(int descriptor, std::string_view written_bytes) {
     std::ignore = ftruncate(descriptor, offset - partial_size);
 }
 
-// Returns errno, or 0.
-int write_all(int descriptor, std::string_view lines) {
+}  // namespace
+
+bool has_partial_line(const std::string& path) {
+  std::error_code error;
+  char last_character = '\n';
+  if (std::filesystem::is_regular_file(path, error)) std::ifstream(path).seekg(-1, std::ios::end).get(last_character);
+  return last_character != '\n';
+}
+
+int write_lines(int descriptor, std::string_view lines) {
   for (std::string_view bytes = lines; !bytes.empty();) {
     const ssize_t written_size = write(descriptor, bytes.data(), bytes.size());
     if (written_size >= 0) {
@@ -34,8 +44,6 @@ int write_all(int descriptor, std::string_view lines) {
   }
   return 0;
 }
-
-}  // namespace
 
 struct BackgroundWriter::State {
   FileDescriptor descriptor;
@@ -59,7 +67,7 @@ struct BackgroundWriter::State {
       is_writing = true;
       lock.unlock();
       if (!descriptor.is_open()) descriptor = FileDescriptor(open(fifo_path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-      const int error = descriptor.is_open() ? write_all(descriptor.get(), bytes) : errno;
+      const int error = descriptor.is_open() ? write_lines(descriptor.get(), bytes) : errno;
       lock.lock();
       is_writing = false;
       has_failed = error != 0;

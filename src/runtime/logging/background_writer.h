@@ -11,6 +11,11 @@
 
 namespace braidcast {
 
+// Whether `path` is a regular file whose last line is incomplete, as a crash can leave it.
+bool has_partial_line(const std::string& path);
+// Blocks until all of `lines` are written, and returns 0. After an error it returns errno, and leaves no partial line.
+int write_lines(int descriptor, std::string_view lines);
+
 // Writes lines to a descriptor from its own thread, so that a slow reader or disk never blocks the caller.
 class BackgroundWriter {
  public:

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include <fstream>
-
 #include "common/error.h"
 #include "runtime/logging/log.h"
 #include "runtime/logging/output_check.h"
@@ -23,14 +21,6 @@ FileDescriptor open_for_append(const std::string& path) {
   if (const int error = errno; !file.is_open() && (error != ENXIO || !std::filesystem::is_fifo(path)))
     throw_file_error(error, fmt::format("--events {}: cannot open the file", path));
   return file;
-}
-
-// As a crash can leave it.
-bool has_partial_line(const std::string& path) {
-  std::error_code error;
-  char last_character = '\n';
-  if (std::filesystem::is_regular_file(path, error)) std::ifstream(path).seekg(-1, std::ios::end).get(last_character);
-  return last_character != '\n';
 }
 
 std::int64_t to_whole_milliseconds(Duration duration) { return duration / 1ms; }

@@ -12,8 +12,10 @@ struct OutputFormat {
 
 // A crash may have cut its first line short.
 inline constexpr OutputFormat kEventLogFormat{"an event log", R"(\{"event":"[\w",]*("time_ms":|\{"event":|$))"};
+inline constexpr OutputFormat kSessionLogFormat{"a session log", R"(\{[session":]*(\{"session":|$)|\{"session":")"};
 inline constexpr OutputFormat kSimulationLogFormat{"a simulation's event log", R"(\{"time_ms":[^,]+,"node":)"};
 inline constexpr OutputFormat kJsonReportFormat{"a JSON report", R"(\{"title":".*","passed":)"};
+inline constexpr OutputFormat kAudienceReportFormat{"an audience report", R"(\{"unique_tokens":)"};
 inline constexpr OutputFormat kHtmlReportFormat{"an HTML report",
                                                 R"(<!doctypehtml><htmllang="en"><metacharset="utf-8"><title>)"};
 

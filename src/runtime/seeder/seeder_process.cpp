@@ -61,6 +61,8 @@ bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count, c
   config.entropy = generate_secret();
   config.unix_time_offset = read_unix_time_offset();
   if (websocket) config.websocket_url = websocket->url;
+  std::optional<SessionLog> session_log;
+  if (!role.session_log.path.empty()) config.session_sink = &session_log.emplace(role.session_log);
   Seeder seeder(config, host.get_node_output());
   const int used_thread_count = limit_serving_thread_count(thread_count, config.upload_cap);
   if (used_thread_count < thread_count) {
@@ -75,6 +77,10 @@ bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count, c
   const auto take_snapshot = [&] {
     MonitorSnapshot snapshot = make_seeder_snapshot(seeder.get_statistics(), threads.get_socket_statistics());
     add_websocket_metrics(threads.get_websocket_statistics(), websocket, snapshot);
+    snapshot.add_metric("seeder_session_log_written_records_total", session_log ? session_log->get_written_count() : 0,
+                        "Lines written to --session-log");
+    snapshot.add_metric("seeder_session_log_dropped_records_total", session_log ? session_log->get_dropped_count() : 0,
+                        "Records lost to a slow, full or failing disk");
     return snapshot;
   };
   const auto apply_settings = [&](const SeederSettings& settings) {

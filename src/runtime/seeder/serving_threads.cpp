@@ -215,7 +215,8 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
                               .entropy = generate_secret(),
                               .upload_cap = config.upload_cap,
                               .unix_time_offset = config.unix_time_offset,
-                              .process_id = seeder.get_server().get_process_id()};
+                              .process_id = seeder.get_server().get_process_id(),
+                              .session_sink = config.session_sink};
     workers_.push_back(std::make_unique<Worker>(socket, ServerNodeConfig{server, post_call}, pool_, index,
                                                 config.advertised_endpoint, listener_config));
     seeder.add_content_sink(*workers_.back());

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+
+#include "common/endpoint.h"
+#include "protocol/quality_report.h"
+
+namespace braidcast {
+
+// Why the connection that carried a session's reports has ended. The session may continue on other seeders.
+enum class ConnectionEnd : std::uint8_t { kNone, kTimeout, kShed, kExpiredToken, kRevokedToken, kViewerLimit };
+inline constexpr std::array<std::string_view, 6> kConnectionEndNames{"",        "timeout", "shed",
+                                                                     "expired", "revoked", "viewer_limit"};
+
+// One line of the session log: a viewer's claims, with the token and the stream that the seeder has authenticated.
+struct SessionRecord {
+  std::int64_t unix_time_ms = 0;  // When the report arrived.
+  std::uint64_t token_id = 0;
+  std::string stream_name;  // Empty for the default stream.
+  Endpoint address;         // With port 0, it is omitted.
+  ConnectionEnd end = ConnectionEnd::kNone;
+  QualityReport report;
+
+  bool operator==(const SessionRecord&) const = default;
+};
+
+class SessionSink {
+ public:
+  virtual ~SessionSink() = default;
+  // Called from all serving threads. It must not block.
+  virtual void add_record(const SessionRecord& record) = 0;
+};
+
+}  // namespace braidcast
