@@ -7,6 +7,7 @@ import { blake2b } from '@noble/hashes/blake2.js'; // That of node:crypto takes 
 const SECRET_SIZE = 32;
 // The publisher's public key, the issuer secret, the content secret, and what signs revocations. Scopes follow.
 const MIN_KEY_SIZE = 3 * SECRET_SIZE + 128;
+const ID_FIELDS_SIZE = 18; // In version 3, the issuer ID and a key for revocations precede the scopes.
 const CHECKSUM_SIZE = 4;
 const NAME_PATTERN = /^[A-Za-z0-9][\w.-]*(\/[A-Za-z0-9][\w.-]*)*$/;
 const MAX_NAME_SIZE = 96;
@@ -43,14 +44,15 @@ function listPrefixes(name) {
 
 /** @param {string} keyText */
 function decodeKey(keyText) {
-  const match = /^braidcast-issuer-v[12]\.([\w-]+)$/.exec(keyText.trim());
+  const match = /^braidcast-issuer-v([123])\.([\w-]+)$/.exec(keyText.trim());
   if (!match) throw new Error('keyText is not an issuer key; expected one word that starts with "braidcast-issuer-v"');
-  const data = Buffer.from(match[1], 'base64url');
+  const data = Buffer.from(match[2], 'base64url');
   const body = data.subarray(0, -CHECKSUM_SIZE);
-  if (body.length < MIN_KEY_SIZE || !computeChecksum(body).equals(data.subarray(-CHECKSUM_SIZE))) {
+  const idEnd = MIN_KEY_SIZE + (match[1] === '3' ? ID_FIELDS_SIZE : 0);
+  if (body.length < idEnd || !computeChecksum(body).equals(data.subarray(-CHECKSUM_SIZE))) {
     throw new Error('keyText is truncated or corrupt');
   }
-  return body;
+  return { body, issuerId: match[1] === '3' ? body.readUInt16LE(MIN_KEY_SIZE) : 0, scopeBytes: body.subarray(idEnd) };
 }
 
 /**
@@ -86,6 +88,7 @@ function checkInteger(name, value, maxValue) {
 
 export class TokenIssuer {
   #publicKey;
+  #issuerId;
   #issuerSecret;
   #contentSecret;
   /** @type {Map<string, Uint8Array>} */
@@ -96,11 +99,12 @@ export class TokenIssuer {
    * @param {string} keyText
    */
   constructor(keyText) {
-    const body = decodeKey(keyText);
+    const { body, issuerId, scopeBytes } = decodeKey(keyText);
+    this.#issuerId = issuerId;
     this.#publicKey = body.subarray(0, SECRET_SIZE);
     this.#issuerSecret = body.subarray(SECRET_SIZE, 2 * SECRET_SIZE);
     this.#contentSecret = body.subarray(2 * SECRET_SIZE, 3 * SECRET_SIZE);
-    for (let scopes = body.subarray(MIN_KEY_SIZE + 1); scopes.length > 0;) {
+    for (let scopes = scopeBytes.subarray(1); scopes.length > 0;) {
       const nameEnd = 1 + scopes[0];
       this.#scopeSecrets.set(scopes.toString('ascii', 1, nameEnd), scopes.subarray(nameEnd, nameEnd + SECRET_SIZE));
       scopes = scopes.subarray(nameEnd + SECRET_SIZE);
@@ -124,6 +128,7 @@ export class TokenIssuer {
     claims.writeUInt8(ISSUED_FLAG | (maxViewers ?? 0) << 2);
     claims.writeBigUInt64LE(tokenId, 1);
     claims.writeBigUInt64LE(BigInt(Math.ceil(Date.now() / 1000) + expiresInS), 9);
+    claims.writeUInt16LE(this.#issuerId, 15);
 
     const count = Buffer.from(prefixes.length > 0 ? [prefixes.length] : []);
     const body = Buffer.concat([

@@ -11,9 +11,10 @@ import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
-_KEY_PATTERN = re.compile(r"braidcast-issuer-v[12]\.([A-Za-z0-9_-]+)")
+_KEY_PATTERN = re.compile(r"braidcast-issuer-v([123])\.([A-Za-z0-9_-]+)")
 # The publisher's public key, the issuer secret, the content secret, and what signs revocations. Scopes follow.
 _KEY_LAYOUT = struct.Struct("32s32s32s128x")
+_ID_LAYOUT = struct.Struct("<H16x")  # In version 3, the issuer ID and a key for revocations precede the scopes.
 _SECRET_SIZE = 32
 _CHECKSUM_SIZE = 4
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]*(/[A-Za-z0-9][A-Za-z0-9_.-]*)*")
@@ -45,15 +46,18 @@ def _list_prefixes(name: str) -> list[str]:
     return ["", *(name[:match.end()] for match in re.finditer("[^/]+", name))]
 
 
-def _decode_key(key_text: str) -> bytes:
+def _decode_key(key_text: str) -> tuple[int, bytes]:
+    """Returns the issuer ID, and the body as version 2 has it."""
     match = _KEY_PATTERN.fullmatch(key_text.removeprefix("\ufeff").strip())
     if not match:
         raise ValueError('key_text is not an issuer key; expected one word that starts with "braidcast-issuer-v"')
-    data = base64.urlsafe_b64decode(match[1] + "==") if len(match[1]) % 4 != 1 else b""
+    data = base64.urlsafe_b64decode(match[2] + "==") if len(match[2]) % 4 != 1 else b""
     body = data[:-_CHECKSUM_SIZE]
-    if len(body) < _KEY_LAYOUT.size or _compute_checksum(body) != data[-_CHECKSUM_SIZE:]:
+    id_end = _KEY_LAYOUT.size + (_ID_LAYOUT.size if match[1] == "3" else 0)
+    if len(body) < id_end or _compute_checksum(body) != data[-_CHECKSUM_SIZE:]:
         raise ValueError("key_text is truncated or corrupt")
-    return body
+    issuer_id = _ID_LAYOUT.unpack_from(body, _KEY_LAYOUT.size)[0] if match[1] == "3" else 0
+    return issuer_id, body[:_KEY_LAYOUT.size] + body[id_end:]
 
 
 def _parse_prefixes(streams: Sequence[str]) -> list[str]:
@@ -78,7 +82,7 @@ def _check_integer(name: str, value: int, max_value: int) -> None:
 class TokenIssuer:
     def __init__(self, key_text: str) -> None:
         """`key_text` is the content of issuer.key. Raises a ValueError that does not quote it."""
-        body = _decode_key(key_text)
+        self._issuer_id, body = _decode_key(key_text)
         self._public_key, self._issuer_secret, self._content_secret = _KEY_LAYOUT.unpack_from(body)
         self._scope_secrets: dict[str, bytes] = {}
         scopes = body[_KEY_LAYOUT.size + 1:]
@@ -96,7 +100,8 @@ class TokenIssuer:
         prefixes = [prefix for prefix in self._scope_secrets if prefix] if streams is None else _parse_prefixes(streams)
         token_id = secrets.randbits(64)
         expiry_unix_s = math.ceil(time.time()) + expires_in_s
-        claims = struct.pack("<BQQ", _ISSUED_FLAG | (max_viewers or 0) << 2, token_id, expiry_unix_s)
+        claims = struct.pack("<BQQ", _ISSUED_FLAG | (max_viewers or 0) << 2, token_id,
+                             self._issuer_id << 48 | expiry_unix_s)
 
         scope_hashes = scopes = bytes([len(prefixes)]) if prefixes else b""
         for prefix in prefixes:

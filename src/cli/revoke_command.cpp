@@ -19,6 +19,7 @@ struct RevokeOptions {
   std::vector<std::string> seeders;
   std::vector<std::string> tokens;
   std::string token_path;
+  int issuer_id = -1;  // To withdraw.
   double timeout_s = 10;
 };
 
@@ -47,9 +48,13 @@ std::vector<std::uint64_t> collect_token_ids(const RevokeOptions& options, const
 }
 
 int revoke_tokens(const RevokeOptions& options) {
-  const IssuerKey key = read_issuer_key(options.key_path);
-  const RevocationSubmitterConfig config{key, collect_token_ids(options, key),
-                                         resolve_endpoints("--seeders", options.seeders)};
+  const bool is_withdrawal = options.issuer_id >= 0;
+  const IssuerKey key = is_withdrawal
+                            ? derive_issuer_key(read_publisher_key(options.key_path), {""}, kWithdrawalIssuerId)
+                            : read_issuer_key(options.key_path);
+  const RevocationSubmitterConfig config{
+      key, is_withdrawal ? std::vector<std::uint64_t>(1, options.issuer_id) : collect_token_ids(options, key),
+      resolve_endpoints("--seeders", options.seeders)};
   EventLoop loop;
   HostedNode<RevocationSubmitter> submitter(loop, {.handle_event = [&loop](const Event&) { loop.request_stop(); }},
                                             config);
@@ -59,7 +64,9 @@ int revoke_tokens(const RevokeOptions& options) {
 
   const RevocationSubmitter& result = submitter.get_node();
   if (result.get_copy_count() == kMinRevocationCopyCount) {
-    log_info("revoked {} tokens; at least {} servers confirmed that they saved them", config.token_ids.size(),
+    log_info("revoked {} tokens; at least {} servers confirmed that they saved them",
+             is_withdrawal ? fmt::format("the issuer keys with ID {} and all their", options.issuer_id)
+                           : std::to_string(config.token_ids.size()),
              kMinRevocationCopyCount);
     if (key.certificate.scopes.count > 0) {
       std::vector<std::string> prefixes;
@@ -81,7 +88,7 @@ int revoke_tokens(const RevokeOptions& options) {
   } else {
     log_error(
         "no seeder answered within {} s; expected one at {} that has the same keys, the same wire version and under {} "
-        "revocations",
+        "revocations, and a --key that is not withdrawn",
         options.timeout_s, format_endpoint(config.servers.front()), kMaxRevocationCount);
   }
   return kExitFailure;
@@ -98,6 +105,10 @@ CommandRunner configure_revoke_command(CLI::App& parser) {
       ->allow_extra_args(false);
   parser.add_option("--token-file", options->token_path, "File with one TOKEN per line, or - for standard input")
       ->type_name("FILE");
+  add_number_option<int>(parser, "--issuer-id", options->issuer_id, 0, kMaxIssuerId,
+                         "Withdraw the issuer keys with this ID and all their tokens; needs the publisher key")
+      ->default_str("")
+      ->excludes("tokens", "--token-file");
   add_number_option(parser, "--timeout-s", options->timeout_s, 0.1, 600.0, "Longest wait for the confirmations");
   parser.footer(
       "Exits with status 0 once two servers have saved the revocations, which cannot be undone.\n\nExample:\n"

@@ -50,7 +50,8 @@ void add_seed_options(CLI::App& parser, const std::shared_ptr<SeedOptions>& opti
       parser
           .add_option("--session-log", options->session_log.path, "Append the viewers' sessions, for audience-report")
           ->type_name("FILE");
-  parser.add_flag("--session-log-addresses", options->session_log.has_addresses, "Also record the viewers' addresses")
+  add_constrained_flag(parser, "--session-log-addresses", options->session_log.has_addresses,
+                       "Also record the viewers' addresses")
       ->needs(session_log);
   add_number_option(
       parser, "--threads", options->thread_count, 1, kMaxServingThreadCount,

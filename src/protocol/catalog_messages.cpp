@@ -100,6 +100,12 @@ ByteView encode_message(const LeaseReply& reply, const MessageKey& key, MessageB
   writer.write_endpoint(reply.source);
   writer.write_u8(static_cast<std::uint8_t>(reply.result));
   writer.write_stream_name(reply.conflicting_name);
+  if (reply.certificate) {
+    writer.write_extension(ExtensionType::kStreamCertificate, [&] {
+      writer.write_stream_certificate(*reply.certificate);
+      writer.write_u8(pack_flags(reply.accepts_replaced_key));
+    });
+  }
   return finish_message(writer, key);
 }
 
@@ -107,8 +113,17 @@ template <>
 std::optional<LeaseReply> decode_control_message(ByteView payload) {
   WireReader reader(payload);
   read_header(reader, ControlType::kLeaseReply);
-  return finish_decoding(reader, LeaseReply{reader.read_u64(), reader.read_u64(), reader.read_endpoint(),
-                                            reader.read_bounded(LeaseResult::kNoBandwidth), reader.read_stream_name()});
+  LeaseReply reply{reader.read_u64(), reader.read_u64(), reader.read_endpoint(),
+                   reader.read_bounded(LeaseResult::kNoBandwidth), reader.read_stream_name()};
+  reader.read_extensions([&](ExtensionType type, WireReader& value) {
+    if (type != ExtensionType::kStreamCertificate) return false;
+    reply.certificate = value.read_stream_certificate();
+    value.read_flags(reply.accepts_replaced_key);
+    return true;
+  });
+  reader.skip_mac();
+  if (!reader.is_complete()) return std::nullopt;
+  return reply;
 }
 
 ByteView encode_message(const CatalogMessage& message, const MessageKey& key, MessageBuffer& buffer) {

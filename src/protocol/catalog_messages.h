@@ -55,6 +55,9 @@ struct LeaseReply {
   Endpoint source;  // Of the request.
   LeaseResult result = LeaseResult::kGranted;
   std::string conflicting_name;  // With kNumberConflict.
+  // With kGranted: the stream's newest certificate, if that replaces a key, and whether that key is still valid.
+  std::optional<StreamCertificate> certificate;
+  bool accepts_replaced_key = false;
 
   bool operator==(const LeaseReply&) const = default;
 };

@@ -21,6 +21,7 @@ enum class ExtensionType : std::uint8_t {
   kStreamListCursor = 14,
   kWebSocketUrl = 64,
   kQualityReport = 66,
+  kReplacedKey = 68,
   kTest = 254,  // No release assigns it a meaning, like the GREASE values of RFC 8701.
 };
 

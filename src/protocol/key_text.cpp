@@ -25,11 +25,13 @@ constexpr KeyKind kViewerKind{"braidcast-viewer-", "viewer token", sizeof(Public
                               "viewer token", true};
 constexpr std::string_view kVersionTag = "v1.";
 constexpr std::string_view kScopedVersionTag = "v2.";
+// An issuer key with an ID has that and its submission key before the scopes.
+constexpr std::string_view kIssuerIdVersionTag = "v3.";
 constexpr std::size_t kChecksumSize = 4;
 constexpr int kBase64Variant = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 
-using KeyBuffer =
-    ByteArray<kIssuerKind.body_size + 1 + kMaxScopeCount*(1 + kMaxStreamNameSize + sizeof(Secret)) + kChecksumSize>;
+using KeyBuffer = ByteArray<kIssuerKind.body_size + sizeof(IssuerId) + sizeof(MacKey) + 1 +
+                            kMaxScopeCount*(1 + kMaxStreamNameSize + sizeof(Secret)) + kChecksumSize>;
 
 ByteArray<kChecksumSize> compute_checksum(ByteView body) {
   return WireReader(compute_sha256(body)).read_array<kChecksumSize>();
@@ -39,7 +41,8 @@ std::size_t compute_base64_size(std::size_t body_size) {
   return sodium_base64_encoded_len(body_size + kChecksumSize, kBase64Variant) - 1;  // Without the terminator.
 }
 
-std::string encode_key(const KeyKind& kind, WireWriter& body, std::span<const Scope> scopes = {}) {
+std::string encode_key(const KeyKind& kind, WireWriter& body, std::span<const Scope> scopes = {},
+                       bool has_issuer_id = false) {
   if (!scopes.empty()) body.write_u8(static_cast<std::uint8_t>(scopes.size()));
   for (const Scope& scope : scopes) {
     body.write_stream_name(scope.prefix);
@@ -48,7 +51,11 @@ std::string encode_key(const KeyKind& kind, WireWriter& body, std::span<const Sc
   std::string text(compute_base64_size(body.get_written().size()), '\0');
   body.write_bytes(compute_checksum(body.get_written()));
   sodium_bin2base64(text.data(), text.size() + 1, body.get_written().data(), body.get_written().size(), kBase64Variant);
-  return fmt::format("{}{}{}", kind.prefix, scopes.empty() ? kVersionTag : kScopedVersionTag, text);
+  return fmt::format("{}{}{}", kind.prefix,
+                     has_issuer_id    ? kIssuerIdVersionTag
+                     : scopes.empty() ? kVersionTag
+                                      : kScopedVersionTag,
+                     text);
 }
 
 std::string_view trim_text(std::string_view text) {
@@ -73,7 +80,8 @@ std::string_view remove_key_prefix(const KeyKind& kind, std::string_view text) {
     throw UserError("this is not a {}; expected text that starts with \"{}\"", kind.expected_name, kind.prefix);
   }
   text.remove_prefix(kind.prefix.size());
-  if (!text.starts_with(kVersionTag) && !(kind.may_have_scopes && text.starts_with(kScopedVersionTag))) {
+  if (!text.starts_with(kVersionTag) && !(kind.may_have_scopes && text.starts_with(kScopedVersionTag)) &&
+      !(&kind == &kIssuerKind && text.starts_with(kIssuerIdVersionTag))) {
     throw UserError("the {} has an unsupported format version; expected \"{}{}\"", kind.name, kind.prefix, kVersionTag);
   }
   return text;
@@ -151,7 +159,12 @@ std::string format_key(const IssuerKey& key) {
     writer.write_bytes(field);
   }
   writer.write_bytes(key.certificate.signature);
-  return encode_key(kIssuerKind, writer, key.scopes);
+  const bool has_issuer_id = key.certificate.issuer_id != 0;
+  if (has_issuer_id) {
+    writer.write_u16(key.certificate.issuer_id);
+    writer.write_bytes(key.submission_key);
+  }
+  return encode_key(kIssuerKind, writer, key.scopes, has_issuer_id);
 }
 
 std::string format_key(const ViewerToken& token) {
@@ -190,15 +203,22 @@ SeederKey parse_seeder_key(std::string_view text) {
 }
 
 IssuerKey parse_issuer_key(std::string_view text) {
-  if (trim_text(text).starts_with(kPublisherKind.prefix)) return derive_issuer_key(parse_publisher_key(text));
+  if (trim_text(text).starts_with(kPublisherKind.prefix))
+    return derive_issuer_key(parse_publisher_key(text), {""}, kPublisherIssuerId);
   KeyBuffer buffer;
   WireReader reader = decode_key(kIssuerKind, text, buffer);
   IssuerKey key{reader.read_array<sizeof(PublicKey)>(),
                 reader.read_array<sizeof(Secret)>(),
                 reader.read_array<sizeof(Secret)>(),
                 reader.read_array<sizeof(Secret)>(),
-                {reader.read_array<sizeof(PublicKey)>(), reader.read_array<sizeof(Signature)>()},
-                read_scopes(reader)};
+                {reader.read_array<sizeof(PublicKey)>(), reader.read_array<sizeof(Signature)>()}};
+  key.submission_key = derive_submission_key(key.issuer_secret);
+  if (trim_text(text).substr(kIssuerKind.prefix.size()).starts_with(kIssuerIdVersionTag)) {
+    key.certificate.issuer_id = reader.read_u16();
+    key.submission_key = reader.read_array<sizeof(MacKey)>();
+    reader.require_condition(key.certificate.issuer_id != 0);
+  }
+  key.scopes = read_scopes(reader);
   key.certificate.scopes = compute_revocation_scopes(key.scopes);
   require_complete_body(kIssuerKind, reader);
   return key;

@@ -18,10 +18,11 @@ Credential derive_credential(const Secret& secret, const Claims& claims, StreamN
 
 Bytes encode_statement(const IssuerCertificate& certificate) {
   const bool has_scopes = certificate.scopes.count > 0;
-  const ByteView label = view_bytes(has_scopes ? "braidcast scoped issuer:" : "braidcast issuer:");
+  const std::string label = fmt::format("braidcast {}issuer{}:", has_scopes ? "scoped " : "",
+                                        certificate.issuer_id == 0 ? "" : fmt::format(" {}", certificate.issuer_id));
   Bytes statement(label.size() + sizeof(PublicKey) + sizeof(ScopeHashes));
   WireWriter writer(statement);
-  writer.write_bytes(label);
+  writer.write_bytes(view_bytes(label));
   writer.write_bytes(certificate.public_key);
   if (has_scopes) writer.write_scope_hashes(certificate.scopes);
   statement.resize(writer.get_written().size());
@@ -100,7 +101,10 @@ StreamKey issue_stream_key(const PublisherKey& key, StreamCertificate certificat
   const StreamKey pool_key(key);
   StreamKey stream_key;
   stream_key.pool_public_key = pool_key.pool_public_key;
-  stream_key.signer_seed = derive_certificate_secret(key.master_secret, "stream signer", certificate);
+  // A replacement has the ID of its predecessor, whose holder must not be able to derive its signer.
+  const std::string signer_label =
+      certificate.find_replaced_key() ? fmt::format("stream signer {}", certificate.issue_unix_ms) : "stream signer";
+  stream_key.signer_seed = derive_certificate_secret(key.master_secret, signer_label, certificate);
   stream_key.stream_secret = derive_certificate_secret(pool_key.stream_secret, "stream", certificate);
   stream_key.content_secret = derive_content_secret(derive_root_scope(key), certificate.name);
   certificate.public_key = Signer(stream_key.signer_seed).get_public_key();
@@ -132,10 +136,18 @@ Verifier make_verifier(const SeederKey& key, SignatureCache* cache) {
 
 Credential derive_credential(const SeederKey& key, const Claims& claims) {
   if (claims.role == Claims::Role::kSeeder) return derive_credential(key.get_server_secret(), claims, key.stream);
-  return derive_credential(claims.is_issued ? derive_issuer_secret(key) : key.pool_secret, claims, key.stream);
+  return derive_credential(claims.is_issued ? derive_issuer_secret(key, claims.issuer_id) : key.pool_secret, claims,
+                           key.stream);
 }
 
-Secret derive_issuer_secret(const SeederKey& key) { return derive_secret(key.pool_secret, "issuer"); }
+Secret derive_issuer_secret(const SeederKey& key, IssuerId issuer_id) {
+  const auto context = std::bit_cast<ByteArray<sizeof issuer_id>>(issuer_id);
+  return derive_secret(key.pool_secret, "issuer", issuer_id == 0 ? ByteView{} : context);
+}
+
+MacKey derive_submission_key(const Secret& first_issuer_secret) {
+  return derive_mac_key(first_issuer_secret, "revocation");
+}
 
 ScopeHashes compute_revocation_scopes(std::span<const Scope> scopes) {
   ScopeHashes hashes;
@@ -146,17 +158,19 @@ ScopeHashes compute_revocation_scopes(std::span<const Scope> scopes) {
   return hashes;
 }
 
-IssuerKey derive_issuer_key(const PublisherKey& key, const std::vector<std::string>& prefixes) {
+IssuerKey derive_issuer_key(const PublisherKey& key, const std::vector<std::string>& prefixes, IssuerId issuer_id) {
   BRAIDCAST_ASSERT(prefixes.size() <= kMaxScopeCount);
   const StreamKey pool_key(key);
   IssuerKey issuer{.publisher_public_key = pool_key.pool_public_key,
-                   .issuer_secret = derive_issuer_secret(derive_seeder_key(pool_key))};
+                   .issuer_secret = derive_issuer_secret(derive_seeder_key(pool_key), issuer_id),
+                   .certificate = {.issuer_id = issuer_id},
+                   .submission_key = derive_submission_key(derive_issuer_secret(derive_seeder_key(pool_key)))};
   for (const std::string& prefix : prefixes) issuer.scopes.push_back(narrow_scope(derive_root_scope(key), prefix));
   issuer.certificate.scopes = compute_revocation_scopes(issuer.scopes);
-  // Certificates are public, so keys with different scopes must not share a signer.
-  issuer.signer_seed =
-      derive_secret(key.master_secret, "issuer signer",
-                    issuer.certificate.scopes.count > 0 ? encode_statement(issuer.certificate) : Bytes{});
+  // Certificates are public, so keys with different scopes or IDs must not share a signer.
+  issuer.signer_seed = derive_secret(
+      key.master_secret, "issuer signer",
+      issuer.certificate.scopes.count > 0 || issuer_id != 0 ? encode_statement(issuer.certificate) : Bytes{});
   issuer.certificate.public_key = Signer(issuer.signer_seed).get_public_key();
   issuer.certificate.signature = derive_signer(pool_key).sign_message(encode_statement(issuer.certificate));
   if (prefixes.empty() || std::ranges::count(prefixes, "") > 0) issuer.content_secret = pool_key.content_secret;
@@ -185,7 +199,8 @@ ViewerToken issue_viewer_token(const IssuerKey& key, std::uint64_t token_id, std
   const Claims claims{.token_id = token_id,
                       .expiry_unix_s = expiry_unix_s,
                       .is_issued = true,
-                      .viewer_limit = static_cast<std::uint8_t>(viewer_limit)};
+                      .viewer_limit = static_cast<std::uint8_t>(viewer_limit),
+                      .issuer_id = key.certificate.issuer_id};
   return make_token(key, key.issuer_secret, claims, prefixes);
 }
 

@@ -12,6 +12,13 @@ namespace braidcast {
 inline constexpr int kMaxViewerLimit = 63;
 inline constexpr int kMaxScopeCount = 8;
 
+// Issuer keys with different IDs have different secrets, so that one can be withdrawn. That of `keygen` has 0.
+using IssuerId = std::uint16_t;
+inline constexpr IssuerId kMaxIssuerId = 65'000;
+// Only the publisher key acts with the next two, and neither can be withdrawn.
+inline constexpr IssuerId kWithdrawalIssuerId = 65'534;  // Its revocations list issuer IDs instead of token IDs.
+inline constexpr IssuerId kPublisherIssuerId = 65'535;
+
 // Access to the streams whose names have `prefix`, including those that do not exist yet.
 struct Scope {
   std::string prefix;  // The empty one covers all streams, and the default stream too.
@@ -40,7 +47,8 @@ struct Claims {
   std::uint32_t viewer_id = 0;
   // Not part of the token, and sent only in a Hello: it travels within WebTransport, where no observer can record it.
   bool is_in_session = false;
-  ScopeHashes scopes;  // Without any, a token covers only the default stream.
+  ScopeHashes scopes;      // Without any, a token covers only the default stream.
+  IssuerId issuer_id = 0;  // Of an issued token.
 
   [[nodiscard]] bool covers_stream(std::string_view name) const;
   bool operator==(const Claims&) const = default;
@@ -90,6 +98,7 @@ struct IssuerCertificate {
   PublicKey public_key{};
   Signature signature{};
   ScopeHashes scopes;  // The streams to which its revocations apply. Without any, all.
+  IssuerId issuer_id = 0;
 
   bool operator==(const IssuerCertificate&) const = default;
 };
@@ -102,6 +111,7 @@ struct IssuerKey {
   Secret signer_seed{};     // Of the key in `certificate`.
   IssuerCertificate certificate;
   std::vector<Scope> scopes;  // Without any, it covers only the default stream.
+  MacKey submission_key{};    // Authenticates `revoke`. It is the same for all issuer IDs.
 };
 
 struct ViewerToken {
@@ -123,11 +133,14 @@ SeederKey derive_seeder_key(const StreamKey& key);
 SeederKey derive_stream_seeder_key(const SeederKey& pool_key, const StreamCertificate& certificate);
 Verifier make_verifier(const SeederKey& key, SignatureCache* cache = nullptr);
 Credential derive_credential(const SeederKey& key, const Claims& claims);
-Secret derive_issuer_secret(const SeederKey& key);
+Secret derive_issuer_secret(const SeederKey& key, IssuerId issuer_id = 0);
+// IssuerKey::submission_key, from the secret of issuer ID 0.
+MacKey derive_submission_key(const Secret& first_issuer_secret);
 // IssuerCertificate::scopes for an issuer key with `scopes`.
 ScopeHashes compute_revocation_scopes(std::span<const Scope> scopes);
 // `prefixes` are up to kMaxScopeCount stream names or empty prefixes.
-IssuerKey derive_issuer_key(const PublisherKey& key, const std::vector<std::string>& prefixes = {""});
+IssuerKey derive_issuer_key(const PublisherKey& key, const std::vector<std::string>& prefixes = {""},
+                            IssuerId issuer_id = 0);
 [[nodiscard]] bool verify_record(const IssuerCertificate& certificate, const Verifier& verifier);
 // Identifies a set of keys, and is no secret.
 std::uint32_t compute_key_fingerprint(const PublicKey& publisher_public_key);
@@ -154,7 +167,7 @@ std::string format_key(const ViewerToken& token);
 PublisherKey parse_publisher_key(std::string_view text);
 StreamKey parse_stream_key(std::string_view text);  // Also accepts a publisher key.
 SeederKey parse_seeder_key(std::string_view text);
-IssuerKey parse_issuer_key(std::string_view text);  // Also derives it from a publisher key.
+IssuerKey parse_issuer_key(std::string_view text);  // Also derives that of kPublisherIssuerId from a publisher key.
 ViewerToken parse_viewer_token(std::string_view text);
 
 }  // namespace braidcast

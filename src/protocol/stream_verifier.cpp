@@ -12,7 +12,8 @@ StreamVerifier::StreamVerifier(const ViewerToken& token, SignatureCache* cache)
 
 void StreamVerifier::add_certificate(const std::optional<StreamCertificate>& certificate) {
   if (!certificate || !keys_ || certificate->name != stream_name_ ||
-      std::ranges::count(*keys_, certificate->public_key) > 0 || !verify_record(*certificate, pool_verifier_)) {
+      std::ranges::count(certificates_, certificate->public_key, &StreamCertificate::public_key) > 0 ||
+      !verify_record(*certificate, pool_verifier_)) {
     return;
   }
   certificates_.insert(std::ranges::lower_bound(certificates_, certificate->issue_unix_ms, std::greater{},
@@ -20,7 +21,11 @@ void StreamVerifier::add_certificate(const std::optional<StreamCertificate>& cer
                        *certificate);
   if (certificates_.size() > kMaxKeyCount) certificates_.pop_back();
   keys_->clear();
-  for (const StreamCertificate& each : certificates_) keys_->push_back(each.public_key);
+  for (const StreamCertificate& each : certificates_) {
+    for (const PublicKey& key : each.list_keys()) {
+      if (keys_->size() < kMaxKeyCount && std::ranges::count(*keys_, key) == 0) keys_->push_back(key);
+    }
+  }
 }
 
 }  // namespace braidcast

@@ -7,11 +7,14 @@ namespace {
 
 using Kind = RevocationMessage::Kind;
 
-constexpr std::uint8_t kScopesMarker = 0xFF;  // Where a revocation without scopes has its token count.
+// Where a revocation without scopes or an issuer ID has its token count.
+constexpr std::uint8_t kIssuerIdMarker = 0xFE;
+constexpr std::uint8_t kScopesMarker = 0xFF;
 
 ByteView encode_statement(const Revocation& revocation, MessageBuffer& buffer) {
   WireWriter writer(buffer);
   const ScopeHashes& scopes = revocation.certificate.scopes;
+  if (revocation.is_withdrawal()) writer.write_bytes(view_bytes("braidcast withdrawal:"));
   writer.write_bytes(view_bytes(scopes.count > 0 ? "braidcast scoped revocation:" : "braidcast revocation:"));
   if (scopes.count > 0) writer.write_scope_hashes(scopes);
   for (const std::uint64_t token_id : revocation.token_ids) writer.write_u64(token_id);
@@ -21,6 +24,10 @@ ByteView encode_statement(const Revocation& revocation, MessageBuffer& buffer) {
 void write_revocation(WireWriter& writer, const Revocation& revocation) {
   writer.write_bytes(revocation.certificate.public_key);
   writer.write_bytes(revocation.certificate.signature);
+  if (revocation.certificate.issuer_id != 0) {
+    writer.write_u8(kIssuerIdMarker);
+    writer.write_u16(revocation.certificate.issuer_id);
+  }
   if (revocation.certificate.scopes.count > 0) {
     writer.write_u8(kScopesMarker);
     writer.write_scope_hashes(revocation.certificate.scopes);
@@ -33,6 +40,11 @@ void write_revocation(WireWriter& writer, const Revocation& revocation) {
 Revocation read_revocation(WireReader& reader) {
   Revocation revocation{{reader.read_array<sizeof(PublicKey)>(), reader.read_array<sizeof(Signature)>()}};
   int token_count = reader.read_u8();
+  if (token_count == kIssuerIdMarker) {
+    revocation.certificate.issuer_id = reader.read_u16();
+    reader.require_condition(revocation.certificate.issuer_id != 0);
+    token_count = reader.read_u8();
+  }
   if (token_count == kScopesMarker) {
     revocation.certificate.scopes = reader.read_scope_hashes();
     reader.require_condition(revocation.certificate.scopes.count > 0);
@@ -85,7 +97,13 @@ std::optional<Revocation> decode_revocation(ByteView bytes) {
   return revocation;
 }
 
-MessageKey derive_revocation_key(const Secret& issuer_secret) { return {derive_mac_key(issuer_secret, "revocation")}; }
+RevocationKeys::RevocationKeys(const SeederKey& key)
+    : submission_key{derive_submission_key(derive_issuer_secret(key))},
+      server_key{derive_mac_key(key.pool_secret, "revocation")} {}
+
+const MessageKey& RevocationKeys::select_key(const RevocationMessage& message) const {
+  return message.kind >= Kind::kSubmission && !message.submitter ? submission_key : server_key;
+}
 
 ByteView encode_message(const RevocationMessage& message, const MessageKey& key, MessageBuffer& buffer) {
   WireWriter writer = begin_message(ControlType::kRevocation, key.stream, buffer);

@@ -8,19 +8,21 @@ namespace braidcast {
 // The issuer's statement that some tokens are revoked. It never expires.
 struct Revocation {
   static constexpr int kMaxTokenCount = 128;        // This many fit one datagram.
-  static constexpr int kMaxScopedTokenCount = 120;  // The same with a certificate that has scopes.
+  static constexpr int kMaxScopedTokenCount = 120;  // The same with a certificate that has scopes or an ID.
 
   IssuerCertificate certificate;
   std::vector<std::uint64_t> token_ids;
   Signature signature{};
 
+  [[nodiscard]] bool is_withdrawal() const { return certificate.issuer_id == kWithdrawalIssuerId; }
   // Equal for equal `token_ids` and scopes.
   [[nodiscard]] std::uint64_t compute_hash() const;
   bool operator==(const Revocation&) const = default;
 };
 
 inline int get_max_token_count(const IssuerCertificate& certificate) {
-  return certificate.scopes.count > 0 ? Revocation::kMaxScopedTokenCount : Revocation::kMaxTokenCount;
+  return certificate.scopes.count > 0 || certificate.issuer_id != 0 ? Revocation::kMaxScopedTokenCount
+                                                                    : Revocation::kMaxTokenCount;
 }
 
 Revocation sign_revocation(const IssuerKey& key, std::span<const std::uint64_t> token_ids);
@@ -60,7 +62,7 @@ struct HashRange {
   auto operator<=>(const HashRange&) const = default;
 };
 
-// Authenticated with derive_revocation_key, so that strangers cannot make a server verify signatures.
+// Authenticated with RevocationKeys, so that strangers cannot make a server verify signatures.
 struct RevocationMessage {
   enum class Kind : std::uint8_t {
     kQuery,    // Gets a kSummary.
@@ -90,7 +92,15 @@ struct RevocationMessage {
   bool operator==(const RevocationMessage&) const = default;
 };
 
-MessageKey derive_revocation_key(const Secret& issuer_secret);
+// An issuer has only the first, so a withdrawn one cannot pass off a revocation as one that a server has accepted.
+struct RevocationKeys {
+  explicit RevocationKeys(const SeederKey& key);
+  [[nodiscard]] const MessageKey& select_key(const RevocationMessage& message) const;
+
+  MessageKey submission_key;  // Between `revoke` and a server.
+  MessageKey server_key;
+};
+
 ByteView encode_message(const RevocationMessage& message, const MessageKey& key, MessageBuffer& buffer);
 template <>
 std::optional<RevocationMessage> decode_control_message(ByteView payload);

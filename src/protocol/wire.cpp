@@ -31,20 +31,30 @@ void WireWriter::write_endpoint(const Endpoint& endpoint) {
 
 Endpoint WireReader::read_endpoint() { return {.address = read_array<16>(), .port = read_u16()}; }
 
+// The expiry of an issued token has 48 bits, and the issuer ID the 16 above them, which are 0 in earlier tokens.
+constexpr int kIssuerIdShift = 48;
+constexpr std::uint64_t kMaxIssuedExpiry = (std::uint64_t{1} << kIssuerIdShift) - 1;
+
 void WireWriter::write_claims(const Claims& claims) {
   write_u8(pack_flags(claims.role == Claims::Role::kSeeder, claims.is_issued) |
            static_cast<std::uint8_t>(claims.viewer_limit << 2));
   write_u64(claims.token_id);
-  write_u64(claims.expiry_unix_s);
+  write_u64(claims.is_issued
+                ? std::min(claims.expiry_unix_s, kMaxIssuedExpiry) | std::uint64_t{claims.issuer_id} << kIssuerIdShift
+                : claims.expiry_unix_s);
 }
 
 Claims WireReader::read_claims() {
   const std::uint8_t kind = read_u8();
-  const Claims claims{.role = static_cast<Claims::Role>(kind & 1),
-                      .token_id = read_u64(),
-                      .expiry_unix_s = read_u64(),
-                      .is_issued = (kind & 2) != 0,
-                      .viewer_limit = static_cast<std::uint8_t>(kind >> 2)};
+  Claims claims{.role = static_cast<Claims::Role>(kind & 1),
+                .token_id = read_u64(),
+                .expiry_unix_s = read_u64(),
+                .is_issued = (kind & 2) != 0,
+                .viewer_limit = static_cast<std::uint8_t>(kind >> 2)};
+  if (claims.is_issued) {
+    claims.issuer_id = static_cast<IssuerId>(claims.expiry_unix_s >> kIssuerIdShift);
+    claims.expiry_unix_s &= kMaxIssuedExpiry;
+  }
   require_condition(claims.is_issued ? claims.role == Claims::Role::kViewer : claims.viewer_limit == 0);
   return claims;
 }

@@ -79,11 +79,12 @@ const char* describe_epoch_state(EpochState state) {
   return "";
 }
 
-EpochController::EpochController(const EpochConfig& config, const Signer& signer, const SeederRegistry& registry)
+EpochController::EpochController(const EpochConfig& config, const Signer& signer, const SeederRegistry& registry,
+                                 std::shared_ptr<const std::vector<PublicKey>> signing_keys)
     : config_(config),
       signer_(signer),
       registry_(registry),
-      verifier_(signer.get_public_key(), nullptr, signer.get_stream()),
+      verifier_(signer.get_public_key(), nullptr, signer.get_stream(), std::move(signing_keys)),
       random_(config.random_seed) {}
 
 bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbeat) {

@@ -81,7 +81,8 @@ const char* describe_epoch_state(EpochState state);
 class EpochController {
  public:
   // The references must outlive the controller.
-  EpochController(const EpochConfig& config, const Signer& signer, const SeederRegistry& registry);
+  EpochController(const EpochConfig& config, const Signer& signer, const SeederRegistry& registry,
+                  std::shared_ptr<const std::vector<PublicKey>> signing_keys = nullptr);
 
   // Learns from the signed records in `heartbeat`. Returns whether they ended the own epoch.
   bool observe_heartbeat(TimePoint now, const Heartbeat& heartbeat);

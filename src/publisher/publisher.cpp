@@ -70,13 +70,13 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
           {config.is_standby, handover_.get_own_id(), derive_random_seed(config.entropy, "epoch jitter"),
            config.saved_epoch, config.save_epoch, config.save_discontinuity_count, config.saved_end_segment,
            config.checkpoint, config.save_checkpoint, input_config_.max_segment_age, config.broadcast_id},
-          signer_, registry_),
+          signer_, registry_, signing_keys_),
       pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_, config.segment_duration,
                 config.saved_discontinuity_count, output),
-      mirror_(derive_seeder_key(config.key), derive_secret(config.entropy, "mirror"), server_,
-              sequencer_.get_tracker()) {
+      mirror_(derive_seeder_key(config.key), derive_secret(config.entropy, "mirror"), server_, sequencer_.get_tracker(),
+              signing_keys_) {
   if (config.key.certificate)
-    announcer_.emplace(config.key, config.entropy, config.advertised_endpoint, server_, output)
+    announcer_.emplace(config.key, config.entropy, config.advertised_endpoint, server_, output, signing_keys_)
         .set_seeders(config.seeders);
 }
 

@@ -160,6 +160,8 @@ class Publisher : public Node {
   Duration clock_offset_;
   NodeOutput& output_;
   Signer signer_;
+  // Of a named stream: the keys whose records it accepts, which differ from its own while a key is replaced.
+  std::shared_ptr<std::vector<PublicKey>> signing_keys_ = std::make_shared<std::vector<PublicKey>>();
   MessageKey control_key_;
   DeliveryMeter delivery_meter_;
   Server server_;

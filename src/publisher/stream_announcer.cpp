@@ -17,14 +17,19 @@ constexpr Duration kWarningInterval = 30s;
 }  // namespace
 
 StreamAnnouncer::StreamAnnouncer(const StreamKey& key, const Secret& entropy, const Endpoint& advertised_endpoint,
-                                 Server& server, NodeOutput& output)
+                                 Server& server, NodeOutput& output,
+                                 std::shared_ptr<std::vector<PublicKey>> signing_keys)
     : certificate_(key.certificate.value()),
+      signing_keys_(std::move(signing_keys)),
+      pool_verifier_(key.pool_public_key),
       signer_(derive_signer(key)),
       control_key_(derive_control_key(derive_seeder_key(key))),
       nonce_key_(derive_mac_key(entropy, "lease nonce")),
       advertised_endpoint_(advertised_endpoint),
       server_(server),
-      output_(output) {}
+      output_(output) {
+  *signing_keys_ = certificate_.list_keys();
+}
 
 void StreamAnnouncer::set_seeders(std::span<const Endpoint> seeders) {
   std::erase_if(seeders_, [&](const auto& entry) { return std::ranges::count(seeders, entry.first) == 0; });
@@ -53,6 +58,7 @@ void StreamAnnouncer::receive_reply(TimePoint now, const Datagram& datagram) {
     send_request(now, datagram.source, seeder.request);
   } else if (reply->result == LeaseResult::kGranted) {
     refusal_start_time_ = kNever;
+    if (reply->certificate) update_signing_keys(*reply->certificate, reply->accepts_replaced_key);
     if (std::exchange(has_lease_, true)) return;
     output_.emit_event(LogEvent{LogEvent::Level::kInfo,
                                 fmt::format("announced stream {} at {} through the seeder at {}", certificate_.name,
@@ -60,6 +66,17 @@ void StreamAnnouncer::receive_reply(TimePoint now, const Datagram& datagram) {
   } else {
     record_refusal(now, datagram.source, *reply);
   }
+}
+
+// Seeders learn of a change at different times, so neither a replacement nor a withdrawal is undone.
+void StreamAnnouncer::update_signing_keys(const StreamCertificate& certificate, bool accepts_replaced_key) {
+  if (certificate.replaces_certificate(newest_certificate_) && verify_record(certificate, pool_verifier_)) {
+    newest_certificate_ = certificate;
+    accepts_replaced_key_ = true;
+  }
+  if (certificate != newest_certificate_) return;
+  accepts_replaced_key_ = accepts_replaced_key_ && accepts_replaced_key;
+  *signing_keys_ = certificate.list_keys(accepts_replaced_key_);
 }
 
 void StreamAnnouncer::renew_leases(TimePoint now, int live_seeder_count) {

@@ -11,9 +11,10 @@ namespace braidcast {
 class StreamAnnouncer {
  public:
   // `key` is that of a named stream. With an `advertised_endpoint` of port 0, it announces the source address that each
-  // seeder sees. `server` sends the messages. It and `output` must outlive the announcer.
+  // seeder sees. `server` sends the messages. It and `output` must outlive the announcer. It keeps `signing_keys` equal
+  // to the keys that the pool accepts for the stream.
   StreamAnnouncer(const StreamKey& key, const Secret& entropy, const Endpoint& advertised_endpoint, Server& server,
-                  NodeOutput& output);
+                  NodeOutput& output, std::shared_ptr<std::vector<PublicKey>> signing_keys);
 
   void set_seeders(std::span<const Endpoint> seeders);
   void receive_reply(TimePoint now, const Datagram& datagram);
@@ -29,10 +30,15 @@ class StreamAnnouncer {
   };
 
   void send_request(TimePoint now, const Endpoint& seeder, const LeaseRequest& request);
+  void update_signing_keys(const StreamCertificate& certificate, bool accepts_replaced_key);
   void record_refusal(TimePoint now, const Endpoint& seeder, const LeaseReply& reply);
   void emit_warning(TimePoint now, std::string message);
 
   StreamCertificate certificate_;
+  StreamCertificate newest_certificate_ = certificate_;  // Its own, or one that replaces that.
+  bool accepts_replaced_key_ = true;
+  std::shared_ptr<std::vector<PublicKey>> signing_keys_;
+  Verifier pool_verifier_;
   Signer signer_;
   MessageKey control_key_;
   MacKey nonce_key_;

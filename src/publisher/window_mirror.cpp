@@ -28,11 +28,12 @@ bool is_usable(const Registration& registration) {
 
 }  // namespace
 
-WindowMirror::WindowMirror(const SeederKey& key, const Secret& entropy, Server& server, StreamTracker& tracker)
+WindowMirror::WindowMirror(const SeederKey& key, const Secret& entropy, Server& server, StreamTracker& tracker,
+                           std::shared_ptr<const std::vector<PublicKey>> signing_keys)
     : server_(server),
       tracker_(tracker),
       fetcher_({.credential = derive_credential(key, {.role = Claims::Role::kSeeder}),
-                .verifier = make_verifier(key),
+                .verifier = Verifier(key.publisher_public_key, nullptr, key.stream, std::move(signing_keys)),
                 .entropy = entropy},
                *this, *this) {}
 

@@ -14,7 +14,8 @@ namespace braidcast {
 class WindowMirror : private FetchObserver, private NodeOutput {
  public:
   // It sends through `server` and passes commits to `tracker`. Both must outlive it.
-  WindowMirror(const SeederKey& key, const Secret& entropy, Server& server, StreamTracker& tracker);
+  WindowMirror(const SeederKey& key, const Secret& entropy, Server& server, StreamTracker& tracker,
+               std::shared_ptr<const std::vector<PublicKey>> signing_keys = nullptr);
 
   // Chooses the senders, and fetches what they announce up to `newest_segment`, unless `own_window` has it. With
   // `newest_segment` 0 it only evicts. Call it periodically.

@@ -80,7 +80,17 @@ LeaseResult Catalog::resolve_conflict(TimePoint now, const Lease& lease) {
   const bool has_number = other != streams_.end();
   if (has_number && other->second.certificate.name == certificate.name) {
     const StreamCertificate& current = other->second.certificate;
-    if (current == certificate) return LeaseResult::kGranted;
+    if (current == certificate || current.replaces_certificate(certificate)) return LeaseResult::kGranted;
+    if (certificate.replaces_certificate(current)) {
+      CatalogStream& stream = other->second;
+      std::erase_if(stream.publishers,
+                    [&](const auto& entry) { return entry.second.announcement.certificate != current; });
+      stream.certificate = certificate;
+      stream.accepts_replaced_key = true;
+      stream.replaced_key_end_time = kNever;
+      ++change_count_;
+      return LeaseResult::kGranted;
+    }
     if (std::pair(certificate.issue_unix_ms, certificate.id) <= std::pair(current.issue_unix_ms, current.id))
       return LeaseResult::kReplacedKey;
   } else {
@@ -104,6 +114,22 @@ void Catalog::refuse_stream(TimePoint now, StreamNumber stream, LeaseResult reas
   streams_.at(stream).local_refusal = reason;
   streams_.at(stream).local_refusal_time = now;
   ++change_count_;
+}
+
+void Catalog::withdraw_replaced_key(TimePoint now, StreamNumber stream, TimePoint end_time) {
+  CatalogStream& entry = streams_.at(stream);
+  entry.replaced_key_end_time = std::min(entry.replaced_key_end_time, end_time);
+  if (now >= entry.replaced_key_end_time && std::exchange(entry.accepts_replaced_key, false)) ++change_count_;
+}
+
+void Catalog::remove_certificates(const std::function<bool(const StreamCertificate&)>& is_invalid) {
+  for (auto& [number, stream] : streams_) {
+    change_count_ += std::erase_if(
+        stream.publishers, [&](const auto& entry) { return is_invalid(entry.second.announcement.certificate); });
+  }
+  change_count_ += std::erase_if(streams_, [&](const auto& entry) {
+    return entry.second.publishers.empty() || is_invalid(entry.second.certificate);
+  });
 }
 
 void Catalog::expire_leases(TimePoint now) {

@@ -2,6 +2,7 @@
 // have the same catalog.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "protocol/catalog_messages.h"
@@ -14,12 +15,14 @@ struct CatalogStream {
     TimePoint renewal_time;
   };
 
-  StreamCertificate certificate;
+  StreamCertificate certificate;  // The newest. Some publishers may have the key that it replaces.
   std::uint64_t admission_number = 0;
   std::map<Endpoint, Publisher> publishers;  // At least one.
   // Why this seeder has no replica, and since when. Other seeders decide for themselves.
   LeaseResult local_refusal = LeaseResult::kGranted;
   TimePoint local_refusal_time = kDistantPast;
+  bool accepts_replaced_key = true;          // Of `certificate`.
+  TimePoint replaced_key_end_time = kNever;  // When that ends.
 
   [[nodiscard]] TimePoint get_renewal_time() const;
   // Whether its publishers have been silent for longer than the window. Another stream may then replace it.
@@ -36,12 +39,12 @@ class Catalog {
   // Does nothing for an unknown publisher.
   void renew_lease(TimePoint now, StreamNumber stream, const Endpoint& publisher);
   void refuse_stream(TimePoint now, StreamNumber stream, LeaseResult reason);
+  // The stream's records verify with its replaced key only until `end_time`, or an earlier call's.
+  void withdraw_replaced_key(TimePoint now, StreamNumber stream, TimePoint end_time);
   // Also expires refusals.
   void expire_leases(TimePoint now);
-  template <typename Predicate>
-  void remove_streams(const Predicate& is_invalid) {
-    change_count_ += std::erase_if(streams_, [&](const auto& entry) { return is_invalid(entry.second.certificate); });
-  }
+  // Removes the publishers and the streams whose certificates are invalid.
+  void remove_certificates(const std::function<bool(const StreamCertificate&)>& is_invalid);
 
   [[nodiscard]] bool has_announcement(const Announcement& announcement) const;
   [[nodiscard]] std::uint64_t get_max_admission_number() const;

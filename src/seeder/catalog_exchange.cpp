@@ -38,8 +38,11 @@ void CatalogExchange::update_catalog(TimePoint now, std::span<const MemberRecord
                                      std::span<const Endpoint> peers) {
   catalog_.expire_leases(now);
   contacts_.expire_entries(now);
-  catalog_.remove_streams(
+  catalog_.remove_certificates(
       [&](const StreamCertificate& each) { return check_certificate(now, each) != LeaseResult::kGranted; });
+  // The window may still have segments that the key has signed, and a peer that sends them must not look corrupt.
+  for (const auto& [number, stream] : catalog_.get_streams())
+    check_replaced_key(now, stream.certificate, now + kRetentionDuration + 5s);
   const bool has_changed =
       std::exchange(sent_change_count_, catalog_.get_change_count()) != catalog_.get_change_count();
   if (!has_changed && now - comparison_time_ < kComparisonInterval) return;
@@ -87,6 +90,11 @@ void CatalogExchange::receive_request(TimePoint now, const Datagram& datagram, c
   const std::uint64_t admission_number = std::max(read_unix_ms(now), catalog_.get_max_admission_number() + 1);
   reply.result = add_lease(now, {request.announcement, {}, admission_number});
   if (reply.result == LeaseResult::kGranted) reply.result = catalog_.get_streams().at(key.stream).local_refusal;
+  if (reply.result == LeaseResult::kGranted) {
+    const CatalogStream& stream = catalog_.get_streams().at(key.stream);
+    if (stream.certificate.find_replaced_key()) reply.certificate = stream.certificate;
+    reply.accepts_replaced_key = stream.accepts_replaced_key;
+  }
   if (reply.result == LeaseResult::kNumberConflict)
     reply.conflicting_name = catalog_.get_streams().at(key.stream).certificate.name;
   server_.get_output().send_handshake_reply(now, datagram.source, encode_message(reply, key, buffer));
@@ -129,12 +137,26 @@ LeaseResult CatalogExchange::add_lease(TimePoint now, const Lease& lease) {
   const bool is_verified =
       catalog_.has_announcement(lease.announcement) ||
       verify_announcement(lease.announcement, config_.key.publisher_public_key, config_.signature_cache);
-  return is_verified ? catalog_.add_lease(now, lease) : LeaseResult::kWrongKey;
+  if (!is_verified) return LeaseResult::kWrongKey;
+  const StreamCertificate& certificate = lease.announcement.certificate;
+  const bool is_new_stream = !catalog_.get_streams().contains(certificate.get_stream());
+  const LeaseResult catalog_result = catalog_.add_lease(now, lease);
+  if (is_new_stream && catalog_result == LeaseResult::kGranted) check_replaced_key(now, certificate, now);
+  return catalog_result;
+}
+
+bool CatalogExchange::is_revoked(const CertifiedKey& key, std::string_view stream_name) const {
+  const auto& revoked_ids = server_.get_host_state().denials.revoked_token_ids;
+  return revoked_ids && revoked_ids->has_token_id(key.revocation_id, stream_name);
+}
+
+void CatalogExchange::check_replaced_key(TimePoint now, const StreamCertificate& certificate, TimePoint end_time) {
+  if (const auto key = certificate.find_replaced_key(); key && is_revoked(*key, certificate.name))
+    catalog_.withdraw_replaced_key(now, certificate.get_stream(), end_time);
 }
 
 LeaseResult CatalogExchange::check_certificate(TimePoint now, const StreamCertificate& certificate) const {
-  const auto& revoked_ids = server_.get_host_state().denials.revoked_token_ids;
-  if (revoked_ids && revoked_ids->has_token_id(certificate.id, certificate.name)) return LeaseResult::kRevokedKey;
+  if (is_revoked(certificate.get_key(), certificate.name)) return LeaseResult::kRevokedKey;
   const bool has_expired = certificate.expiry_unix_s != 0 && certificate.expiry_unix_s <= read_unix_ms(now) / 1000;
   return has_expired ? LeaseResult::kExpiredKey : LeaseResult::kGranted;
 }

@@ -41,6 +41,9 @@ class CatalogExchange {
   LeaseResult add_lease(TimePoint now, const Lease& lease);
   // Returns kGranted unless `certificate` has expired or is revoked.
   [[nodiscard]] LeaseResult check_certificate(TimePoint now, const StreamCertificate& certificate) const;
+  [[nodiscard]] bool is_revoked(const CertifiedKey& key, std::string_view stream_name) const;
+  // If the key that the stream's certificate replaces is revoked, its records verify only until `end_time`.
+  void check_replaced_key(TimePoint now, const StreamCertificate& certificate, TimePoint end_time);
   [[nodiscard]] std::vector<std::uint32_t> list_digests(TimePoint now) const;
   [[nodiscard]] std::uint64_t read_unix_ms(TimePoint now) const;
   [[nodiscard]] std::uint64_t create_cookie(TimePoint now, const Endpoint& peer) const;

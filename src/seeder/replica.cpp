@@ -27,7 +27,10 @@ Replica::Replica(const ReplicaConfig& config, const Server& server, UplinkProber
       prober_(prober),
       key_(std::make_shared<const SeederKey>(config.key)),
       output_(output, *key_),
-      verifier_(make_verifier(config.key, config.signature_cache)),
+      signing_keys_(key_->certificate ? std::make_shared<std::vector<PublicKey>>(key_->certificate->list_keys())
+                                      : nullptr),
+      verifier_(signing_keys_ ? config.pool_public_key : key_->publisher_public_key, config.signature_cache,
+                key_->stream, signing_keys_),
       control_key_(derive_control_key(config.key)),
       fetcher_({.credential = derive_credential(config.key, {.role = Claims::Role::kSeeder}),
                 .verifier = verifier_,
@@ -43,6 +46,17 @@ Replica::Replica(const ReplicaConfig& config, const Server& server, UplinkProber
       final_commits_(config.final_commit_storage),
       content_(std::make_shared<const ServerContent>(
           ServerContent{.stream = key_->stream, .is_accepting = false, .key = key_})) {}
+
+void Replica::set_certificate(const StreamCertificate& certificate, bool accepts_replaced_key) {
+  *signing_keys_ = certificate.list_keys(accepts_replaced_key);
+  if (key_->certificate == certificate) return;
+  SeederKey key = *key_;
+  key.publisher_public_key = certificate.public_key;
+  key.certificate = certificate;
+  key_ = std::make_shared<const SeederKey>(std::move(key));
+  output_.emit_event(
+      LogEvent{LogEvent::Level::kInfo, fmt::format("accepting the key {:016x}", certificate.get_key().revocation_id)});
+}
 
 ReplicaStatistics Replica::get_statistics(TimePoint now) const {
   return {.stream_name = std::string(key_->get_stream_name()),
@@ -349,7 +363,7 @@ bool Replica::update_content(TimePoint now) {
   const HeartbeatReply* active_publisher_reply = publisher_client_.get_active_publisher_reply(now);
   const CorruptionFlags corruption_flags =
       active_publisher_reply != nullptr ? active_publisher_reply->corruption_flags : CorruptionFlags{};
-  if (now < clock_expiry_time_ && content_->corruption_flags == corruption_flags &&
+  if (now < clock_expiry_time_ && content_->key == key_ && content_->corruption_flags == corruption_flags &&
       content_->clock_epoch == clock_epoch && content_->window.shares_all_entries(store_.get_window()) &&
       content_->members == members_.get_members() && content_->is_accepting == is_accepting_ &&
       content_->exceeds_admitted_rate == load_.exceeds_admitted_rate()) {

@@ -29,6 +29,7 @@ struct ReplicaConfig {
   SiteId site = kDefaultSite;
   PoolTag pool_tag = 0;
   std::optional<WebSocketUrl> websocket_url;
+  PublicKey pool_public_key{};
 };
 
 struct ReplicaStatistics {
@@ -76,6 +77,8 @@ class Replica : private FetchObserver {
 
   // For the start of the replica, and the end of a pause of the process.
   void restart_catch_up(TimePoint now);
+  // For a named stream. `certificate` is its present one, or replaces that.
+  void set_certificate(const StreamCertificate& certificate, bool accepts_replaced_key);
   void begin_drain(TimePoint now);
   // The seeder can send `upload_rate`, and its replicas divide the budgets for control messages.
   void set_upload_rate(DataRate upload_rate, std::size_t replica_count);
@@ -98,13 +101,13 @@ class Replica : private FetchObserver {
   // Adds the stream to events, and discards those that describe a viewer's senders.
   class StreamOutput : public NodeOutput {
    public:
-    StreamOutput(NodeOutput& output, const SeederKey& key) : output_(output), key_(key) {}
+    StreamOutput(NodeOutput& output, SeederKey key) : output_(output), key_(std::move(key)) {}
     void send_burst(const Burst& burst) override { output_.send_burst(burst); }
     void emit_event(Event event) override;
 
    private:
     NodeOutput& output_;
-    const SeederKey& key_;
+    SeederKey key_;
   };
 
   void handle_part(TimePoint now, const PartPointer& part) override;
@@ -125,6 +128,7 @@ class Replica : private FetchObserver {
   UplinkProber& prober_;
   std::shared_ptr<const SeederKey> key_;
   StreamOutput output_;
+  std::shared_ptr<std::vector<PublicKey>> signing_keys_;  // Of a named stream. All copies of `verifier_` use them.
   Verifier verifier_;
   MessageKey control_key_;
   ReplicaFetcher fetcher_;

@@ -27,7 +27,8 @@ Replica& Seeder::add_replica(const SeederKey& key, const std::vector<Endpoint>& 
       .final_commit_storage = make_final_commit_storage(key),
       .site = config_.site,
       .pool_tag = config_.pool_tag,
-      .websocket_url = config_.websocket_url};
+      .websocket_url = config_.websocket_url,
+      .pool_public_key = config_.key.publisher_public_key};
   return replicas_.add_replica(std::make_unique<Replica>(config, server_, prober_, capped_output_));
 }
 
@@ -55,7 +56,8 @@ void Seeder::apply_catalog(TimePoint now) {
     const SeederKey& key = replica->get_key();
     const auto entry = catalog.get_streams().find(key.stream);
     if (!key.certificate) continue;
-    if (entry != catalog.get_streams().end() && entry->second.certificate == key.certificate) {
+    if (entry != catalog.get_streams().end() && (entry->second.certificate == key.certificate ||
+                                                 entry->second.certificate.replaces_certificate(*key.certificate))) {
       if (entry->second.local_refusal != LeaseResult::kGranted) ended_streams.push_back(key.stream);
       continue;
     }
@@ -73,10 +75,12 @@ void Seeder::apply_catalog(TimePoint now) {
     publishers.reserve(stream.publishers.size());
     for (const auto& [endpoint, publisher] : stream.publishers) publishers.push_back(endpoint);
     if (Replica* replica = replicas_.find_replica(number)) {
+      replica->set_certificate(stream.certificate, stream.accepts_replaced_key);
       replica->get_publisher_client().set_publishers(now, publishers);
       replicas_.update_timeout(*replica);
     } else if (drain_end_time_ == kNever && stream.local_refusal == LeaseResult::kGranted) {
       Replica& new_replica = add_replica(derive_stream_seeder_key(config_.key, stream.certificate), publishers);
+      new_replica.set_certificate(stream.certificate, stream.accepts_replaced_key);
       new_replica.restart_catch_up(now);
       publish_content(now, new_replica);
     }

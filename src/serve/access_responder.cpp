@@ -27,7 +27,7 @@ AccessResult check_credential(const AccessQuery& query, const SeederKey& key, co
 AccessResult check_claims(const Claims& claims, std::string_view stream_name, const RevocationLog& revocations,
                           std::uint64_t unix_time_s) {
   const auto revoked_ids = revocations.get_token_ids();
-  if (revoked_ids && revoked_ids->has_token_id(claims.token_id, stream_name)) return AccessResult::kRevokedToken;
+  if (revoked_ids && revoked_ids->has_token(claims, stream_name)) return AccessResult::kRevokedToken;
   const bool has_expired = claims.expiry_unix_s != 0 && claims.expiry_unix_s <= unix_time_s;
   return has_expired ? AccessResult::kExpiredToken : AccessResult::kGranted;
 }

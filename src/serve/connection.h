@@ -35,6 +35,7 @@ struct alignas(kCacheLineSize) Connection {
   TimePoint corruption_report_time = kDistantPast;
   std::uint32_t report_interval = 0;  // For CapacityEstimator::add_report.
   std::uint32_t viewer_id = 0;
+  std::optional<IssuerId> issuer_id;  // Of an issued token.
   RequestReplayFilter requests;
   TimePoint open_time;
   TimePoint request_time;              // Of the request with the highest sequence number.
@@ -59,7 +60,12 @@ struct alignas(kCacheLineSize) Connection {
 
   // Those that Denials and ViewerReports need.
   [[nodiscard]] Claims get_claims() const {
-    return {.role = role, .token_id = session.token_id, .viewer_limit = viewer_limit, .viewer_id = viewer_id};
+    return {.role = role,
+            .token_id = session.token_id,
+            .is_issued = issuer_id.has_value(),
+            .viewer_limit = viewer_limit,
+            .viewer_id = viewer_id,
+            .issuer_id = issuer_id.value_or(0)};
   }
 
   [[nodiscard]] TimePoint get_expiry_time() const {

@@ -18,8 +18,7 @@ struct Denials {
 
   [[nodiscard]] std::optional<Refusal::Reason> find_reason(const Claims& claims, std::string_view stream_name) const {
     if (claims.role != Claims::Role::kViewer) return std::nullopt;
-    if (revoked_token_ids && revoked_token_ids->has_token_id(claims.token_id, stream_name))
-      return Refusal::Reason::kRevokedToken;
+    if (revoked_token_ids && revoked_token_ids->has_token(claims, stream_name)) return Refusal::Reason::kRevokedToken;
     if (claims.viewer_limit > 0 && excess_viewers && excess_viewers->contains({claims.token_id, claims.viewer_id})) {
       return Refusal::Reason::kViewerLimit;
     }

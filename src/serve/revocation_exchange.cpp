@@ -34,7 +34,7 @@ constexpr std::size_t kMaxConfirmationCount = 20'000;
 
 RevocationExchange::RevocationExchange(const SeederKey& key, DataRate upload_cap, RevocationStorage* storage,
                                        const Secret& entropy, SendFunction send_datagram)
-    : key_(derive_revocation_key(derive_issuer_secret(key))),
+    : keys_(key),
       cookie_key_(derive_mac_key(entropy, "revocation cookie")),
       server_id_(derive_random_seed(entropy, "revocation server ID")),
       upload_cap_(upload_cap),
@@ -44,8 +44,11 @@ RevocationExchange::RevocationExchange(const SeederKey& key, DataRate upload_cap
       send_datagram_(std::move(send_datagram)) {}
 
 bool RevocationExchange::receive_datagram(TimePoint now, const Datagram& datagram) {
-  auto message = authenticate_control_message<RevocationMessage>(datagram.payload, key_);
-  if (!message) return false;
+  auto message = authenticate_control_message<RevocationMessage>(datagram.payload, keys_.server_key);
+  if (!message) {
+    message = authenticate_control_message<RevocationMessage>(datagram.payload, keys_.submission_key);
+    if (!message || message->kind != Kind::kSubmission || message->submitter) return false;
+  }
   detect_isolation(now);
   const Endpoint& peer = datagram.source;
   const Kind kind = message->kind;
@@ -133,6 +136,7 @@ void RevocationExchange::receive_summary(TimePoint now, const Endpoint& peer, co
 
 // The submitter may reach only this server, so a peer gets the submission too, and answers through this server.
 void RevocationExchange::receive_submission(TimePoint now, const Endpoint& source, RevocationMessage message) {
+  if (log_.is_withdrawn(message.revocation.certificate.issuer_id)) return;
   // A list that has grown is cut into other revocations, which must not fill the log.
   if (!log_.has_token_ids(message.revocation) && !add_revocation(message, kMaxRevocationCount)) return;
   if (storage_ != nullptr && confirmations_.size() < kMaxConfirmationCount) {
@@ -217,7 +221,7 @@ DataSize RevocationExchange::send_message(TimePoint now, const Endpoint& peer, R
   message.cookie = create_cookie(now, peer);
   if (message.server_id == 0) message.server_id = server_id_;  // A relayed kSaved keeps its own.
   MessageBuffer buffer;
-  const ByteView payload = encode_message(message, key_, buffer);
+  const ByteView payload = encode_message(message, keys_.select_key(message), buffer);
   send_datagram_(now, peer, payload);
   return DataSize{std::ssize(payload)} + peer.get_header_size();
 }

@@ -64,7 +64,7 @@ class RevocationExchange {
   void send_message(TimePoint now, const Endpoint& peer, RevocationMessage message, Budget& budget);
   DataSize send_message(TimePoint now, const Endpoint& peer, RevocationMessage message);
 
-  MessageKey key_;
+  RevocationKeys keys_;
   MacKey cookie_key_;
   std::uint64_t server_id_;
   DataRate upload_cap_;

@@ -22,7 +22,9 @@ RevocationLog::RevocationLog(const PublicKey& publisher_public_key, RevocationSt
 }
 
 bool RevocationLog::add_revocation(const Revocation& revocation, std::uint32_t max_count) {
-  if (summary_.count >= max_count || revocations_.contains(revocation.compute_hash()) ||
+  // A leaked key must not prevent its withdrawal by filling the log.
+  if ((summary_.count >= max_count && !revocation.is_withdrawal()) ||
+      revocations_.contains(revocation.compute_hash()) ||
       !verify_record(revocation, Verifier(publisher_public_key_, &signature_cache_))) {
     return false;
   }
@@ -52,6 +54,10 @@ std::vector<std::uint64_t> RevocationLog::list_hashes(const HashRange& range, st
 }
 
 bool RevocationLog::has_token_ids(const Revocation& revocation) const {
+  if (revocation.is_withdrawal())
+    return std::ranges::all_of(revocation.token_ids, [&](std::uint64_t id) {
+      return id <= kMaxIssuerId && is_withdrawn(static_cast<IssuerId>(id));
+    });
   return token_ids_ && std::ranges::all_of(list_scopes(revocation), [&](StreamNumber scope) {
            return std::ranges::all_of(revocation.token_ids,
                                       [&](std::uint64_t id) { return token_ids_->has_token_id_in_scope(id, scope); });
@@ -64,6 +70,11 @@ void RevocationLog::insert_revocation(const RevocationPointer& revocation) {
   summary_ = {summary_.count + 1, summary_.hash_sum + hash};
   top_level_sums_[hash >> kTopLevelShift] += hash;
   if (!token_ids_) token_ids_ = std::make_shared<TokenIdSet>();
+  if (revocation->is_withdrawal()) {
+    for (const std::uint64_t id : revocation->token_ids)
+      token_count_ += id <= kMaxIssuerId && token_ids_->withdraw_issuer(static_cast<IssuerId>(id)) ? 1 : 0;
+    return;
+  }
   for (const StreamNumber scope : list_scopes(*revocation)) {
     for (const std::uint64_t token_id : revocation->token_ids)
       token_count_ += token_ids_->add_token_id(token_id, scope) ? 1 : 0;

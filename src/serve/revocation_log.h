@@ -48,6 +48,9 @@ class RevocationLog {
 
   // Whether `revocation` would add nothing.
   [[nodiscard]] bool has_token_ids(const Revocation& revocation) const;
+  [[nodiscard]] bool is_withdrawn(IssuerId issuer_id) const {
+    return token_ids_ && token_ids_->is_withdrawn(issuer_id);
+  }
   // Null while it is empty.
   [[nodiscard]] std::shared_ptr<const TokenIdSet> get_token_ids() const { return token_ids_; }
   [[nodiscard]] std::size_t get_token_count() const { return token_count_; }

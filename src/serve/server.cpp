@@ -302,6 +302,7 @@ void Server::assign_claims(TimePoint now, const Claims& claims, std::uint32_t in
   Connection& connection = connections_[index];
   connection.viewer_limit = claims.viewer_limit;
   connection.viewer_id = claims.viewer_id;
+  connection.issuer_id = claims.is_issued ? std::optional(claims.issuer_id) : std::nullopt;
   connection.end_time = authenticator_.get_expiry_time(claims);
   connection.session.token_id = claims.token_id;
   viewer_reporter_.add_connection(now, claims);

@@ -6,11 +6,12 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cmath>
 #include <mutex>
 
 #include "common/random.h"
-#include "protocol/stream_names.h"
+#include "protocol/keys.h"
 
 namespace braidcast {
 
@@ -27,6 +28,15 @@ class TokenIdSet {
     return true;
   }
 
+  // Revokes all tokens of the issuer keys with this ID. Returns whether that is new.
+  bool withdraw_issuer(IssuerId issuer_id) { return !withdrawn_issuers_.at(issuer_id).exchange(true); }
+  [[nodiscard]] bool is_withdrawn(IssuerId issuer_id) const {
+    return issuer_id <= kMaxIssuerId && withdrawn_issuers_[issuer_id];
+  }
+
+  [[nodiscard]] bool has_token(const Claims& claims, std::string_view stream_name) const {
+    return (claims.is_issued && is_withdrawn(claims.issuer_id)) || has_token_id(claims.token_id, stream_name);
+  }
   [[nodiscard]] bool has_token_id(std::uint64_t token_id, std::string_view stream_name) const {
     return has_matching_scope(token_id, [&](StreamNumber scope) {
       return std::ranges::count(list_stream_prefixes(stream_name), scope, compute_stream_number) > 0;
@@ -60,6 +70,7 @@ class TokenIdSet {
   }
 
   std::array<Shard, kShardCount> shards_;
+  std::array<std::atomic<bool>, kMaxIssuerId + 1> withdrawn_issuers_{};
 };
 
 }  // namespace braidcast

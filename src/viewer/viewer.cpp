@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kIsolationTimeout = 1s;
 constexpr Duration kContactWarningDelay = 3s;
 constexpr Duration kContactWarningInterval = 30s;
+// Longer than the interval of routine probes, so that it adds none in a large pool.
+constexpr Duration kMaxCertificateAge = 12s;
 // Datagrams that arrived before a suspension have been read by then.
 constexpr Duration kReceiveQueueDuration = 20ms;
 
@@ -146,6 +148,7 @@ void Viewer::process_timeouts(TimePoint now) {
   epoch_reporter_->send_recorded_commit(now);
   if (now >= selector_.get_next_timeout()) {
     selector_.update_senders(now, fetcher_.is_playing(), playout_->has_begun());
+    request_certificate(now);
     check_contact(now);
     if (is_finished_) return;
   }
@@ -201,6 +204,14 @@ std::string Viewer::format_address(const Endpoint& endpoint) const {
   return url != nullptr ? format_websocket_url(*url) : format_endpoint(endpoint);
 }
 
+// Only a Welcome tells of a key that replaces the stream's, and a viewer without spare seeders probes none.
+void Viewer::request_certificate(TimePoint now) {
+  const PathList& senders = fetcher_.get_state().senders;
+  if (now < certificate_request_time_ || senders.empty()) return;
+  certificate_request_time_ = now + kMaxCertificateAge / 4;
+  fetcher_.send_probe(now, std::ranges::max(senders, {}, &Path::get_last_receive_time)->get_endpoint(), 0);
+}
+
 void Viewer::check_contact(TimePoint now) {
   const TimePoint contact_time = selector_.get_contact_time();
   if (const auto error = refusals_.find_final_refusal(now, contact_time, selector_.get_candidate_count()))
@@ -242,6 +253,7 @@ void Viewer::handle_edge(TimePoint now, const SegmentDescriptor& descriptor) {
 
 void Viewer::handle_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome) {
   stream_verifier_.add_certificate(welcome.certificate);
+  certificate_request_time_ = welcome.certificate ? now + kMaxCertificateAge : kNever;
   has_stream_started_ |= welcome.has_open_stream;
   fetcher_.get_quality_meter().record_stream_state(welcome.has_open_stream);
   playout_->add_welcome(now, welcome);

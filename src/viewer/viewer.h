@@ -149,6 +149,7 @@ class Viewer : public Node, private FetchObserver {
   void handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) override;
   // Tells the user why no seeder serves the viewer.
   void check_contact(TimePoint now);
+  void request_certificate(TimePoint now);
   void finish_viewer(TimePoint now, std::string error);
   [[nodiscard]] std::unique_ptr<Playout> make_playout();
   [[nodiscard]] std::unique_ptr<StreamQuery> make_query(const ViewerToken& token);
@@ -174,6 +175,7 @@ class Viewer : public Node, private FetchObserver {
   Secret query_entropy_ = config_.entropy;
   Commit newest_commit_;
   bool has_stream_started_ = false;
+  TimePoint certificate_request_time_ = kNever;
   TimePoint warning_time_ = kNever;
 };
 

@@ -45,13 +45,17 @@ def key_paths(deployment):
     league_path = deployment.directory / "league.key"
     run_braidcast("issuer-key", "--key", deployment.publisher_key_path, "--streams", "league,cup/final", "--output",
                   league_path, check=True)
-    return {"all": get_issuer_key_path(deployment), "league": league_path,
+    replacement_path = deployment.directory / "replacement.key"
+    run_braidcast("issuer-key", "--key", deployment.publisher_key_path, "--issuer-id", 40000, "--output",
+                  replacement_path, check=True)
+    return {"all": get_issuer_key_path(deployment), "league": league_path, "replacement": replacement_path,
             "0.2.0": REPOSITORY / "tests" / "fixtures" / "keys_v1" / "issuer.key"}
 
 
 @pytest.mark.parametrize("key_name, options", [
     ("0.2.0", {}), ("0.2.0", {"max_viewers": 63, "expires_in_s": 3650 * 86400}), ("all", {"expires_in_s": 1}),
     ("all", {"streams": ["league", "*"]}), ("all", {"streams": ["a/b/c", "x" * 96, "a", "ab", "a/d", "ab"]}),
+    ("replacement", {}), ("replacement", {"streams": ["league"], "max_viewers": 2}),
     ("league", {"max_viewers": 1}), ("league", {"streams": ["cup/final", "league/day-1/match_17.hd"]})])
 def test_modules_issue_the_same_bytes_as_the_executable(key_paths, key_name, options):
     config = "\n".join(f"{name} = {json.dumps(value)}" for name, value in options.items())
@@ -61,7 +65,7 @@ def test_modules_issue_the_same_bytes_as_the_executable(key_paths, key_name, opt
     key_text = f"\ufeff{key_paths[key_name].read_text().strip()} \r\n"
     for language in COMMANDS:
         result = run_module(language, key_text, options, expected_line.split()[0],
-                            expiry_unix_s - options.get("expires_in_s", 86400) - 0.5)
+                            expiry_unix_s % 2 ** 48 - options.get("expires_in_s", 86400) - 0.5)
         assert result.stdout == expected_line, result.stderr
 
 

@@ -113,7 +113,8 @@ class SessionLog::Writer {
     int error = is_file_at_path() ? 0 : open_file();
     std::string lines;
     while (error == 0 && !records.empty()) {
-      lines.assign(std::exchange(needs_line_end_, false) ? "\n" : "");
+      lines.clear();
+      if (std::exchange(needs_line_end_, false)) lines += '\n';
       std::size_t count = 0;
       for (; count < records.size() && lines.size() < kWriteSize; ++count) {
         if (!settings_.has_addresses) records[count].address = {};

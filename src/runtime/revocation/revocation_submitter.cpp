@@ -18,7 +18,7 @@ constexpr Duration kSilenceTimeout = 5 * kRetryInterval;
 
 RevocationSubmitter::RevocationSubmitter(const RevocationSubmitterConfig& config, NodeOutput& output)
     : output_(output),
-      key_(derive_revocation_key(config.key.issuer_secret)),
+      key_{config.key.submission_key},
       submission_id_key_(derive_mac_key(generate_secret(), "submission")) {
   Progress progress;
   for (std::span token_ids = config.token_ids; !token_ids.empty();) {

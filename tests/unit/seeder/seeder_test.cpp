@@ -50,7 +50,7 @@ class SeederTest : public testing::Test {
   }
 
   void report_no_revocations(const Endpoint& server) {
-    const MessageKey key = derive_revocation_key(derive_issuer_secret(key_));
+    const MessageKey key = RevocationKeys(key_).server_key;
     MessageBuffer buffer;
     seeder_.receive_datagram(now_, {server, encode_message(RevocationMessage{}, key, buffer)});
     const RevocationMessage summary{.kind = RevocationMessage::Kind::kFinalSummary,

@@ -70,7 +70,7 @@ class GossipPool {
 
   void send_message(const Endpoint& source, const Endpoint& destination, const RevocationMessage& message) {
     MessageBuffer buffer;
-    const ByteView payload = encode_message(message, derive_revocation_key(derive_issuer_secret(key_)), buffer);
+    const ByteView payload = encode_message(message, RevocationKeys(key_).select_key(message), buffer);
     messages.push_back({source, destination, {payload.begin(), payload.end()}});
   }
 
