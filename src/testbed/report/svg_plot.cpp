@@ -28,6 +28,12 @@ double compute_tick_step(double range, double max_count) {
   return power * 10;
 }
 
+// Long numbers would reach into the axis label.
+std::string format_tick(double value, double max_value) {
+  if (value == 0 || max_value < 1e5) return fmt::format("{:g}", value);
+  return value < 1e6 ? fmt::format("{:g}k", value / 1e3) : fmt::format("{:g}M", value / 1e6);
+}
+
 }  // namespace
 
 std::string escape_html(std::string_view text) {
@@ -84,9 +90,8 @@ std::string SvgPlot::format_svg() const {
   const double y_step = compute_tick_step(axes_.y_max, 6);
   for (int tick = 0; tick * y_step <= axes_.y_max; ++tick) {
     const double y = to_pixel_y(tick * y_step);
-    svg +=
-        fmt::format(R"(<path d="M{} {:.0f}H{}" stroke="#ddd"/><text x="{}" y="{:.0f}" text-anchor="end">{:g}</text>)",
-                    kLeft, y, kRight, kLeft - 6, y + 4, tick * y_step);
+    svg += fmt::format(R"(<path d="M{} {:.0f}H{}" stroke="#ddd"/><text x="{}" y="{:.0f}" text-anchor="end">{}</text>)",
+                       kLeft, y, kRight, kLeft - 6, y + 4, format_tick(tick * y_step, axes_.y_max));
   }
   const double x_step = compute_tick_step(axes_.x_max - axes_.x_min, 16);
   for (auto tick = static_cast<int>(std::ceil(axes_.x_min / x_step)); tick * x_step <= axes_.x_max; ++tick) {
