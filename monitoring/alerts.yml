@@ -195,7 +195,7 @@ groups:
         annotations:
           summary: "The viewers of stream {{ $labels.stream_name }} skip over 0.1% of segments"
       - alert: BraidcastStreamRefused
-        expr: count by (stream, stream_name) (max_over_time(braidcast_seeder_stream_refused[1m]) or braidcast_seeder_stream_refused)
+        expr: count by (stream, stream_name) ((max_over_time(braidcast_seeder_stream_refused[1m]) or braidcast_seeder_stream_refused) > 0)
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} seeders lack the memory or the bandwidth for stream {{ $labels.stream_name }}"

@@ -399,6 +399,7 @@ tests:
       - {series: 'braidcast_seeder_stream_skipped_segments_total{instance="s", stream_name="small"}', values: 0+10x49}
       - {series: 'braidcast_seeder_stream_excess_rate{instance="s", stream_name="small"}', values: 1x49}
       - {series: 'braidcast_seeder_stream_refused{instance="s", stream_name="new"}', values: 1x49}
+      - {series: 'braidcast_seeder_stream_refused{instance="s", stream_name="small"}', values: 0x49}
     promql_expr_test:
       - expr: 'sum by (alertname, stream_name) (ALERTS{alertstate="firing"})'
         eval_time: 2m

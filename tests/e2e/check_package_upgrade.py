@@ -56,6 +56,25 @@ def revoke_link(link):
     run_checked("braidcast", "revoke", "--key", CONFIG_DIRECTORY / "publisher.key", "--seeders", "localhost:7100", link)
 
 
+def check_template_unit():
+    """An instance runs beside the plain unit, reloads its cap, and writes a session log."""
+    unit, address = "braidcast-seed@second", "127.0.0.1:9711"
+    log_path = Path("/var/log/braidcast-seed-second/sessions.jsonl")
+    (CONFIG_DIRECTORY / "second").mkdir()
+    shutil.copy(CONFIG_DIRECTORY / "seeder.key", CONFIG_DIRECTORY / "second")
+    for action, cap_mbps in [("start", 200), ("reload", 400)]:
+        (CONFIG_DIRECTORY / "second" / "seed.toml").write_text(
+            f'publisher = ["localhost:7000"]\nlisten = "[::]:7103"\nupload-cap-mbps = {cap_mbps}\n'
+            f'metrics = "{address}"\nsession-log = "{log_path}"\n')
+        run_checked("systemctl", action, unit)
+        wait_until(lambda: fetch_url(f"http://{address}/health")[0] == 200, f"the health of {unit}")
+        wait_until(lambda: fetch_metrics(address)["braidcast_server_capacity_bytes_per_second"] == cap_mbps * 125_000,
+                   f"a capacity of {cap_mbps} Mbit/s")
+    run_checked("braidcast", "load", issue_link(), "--viewers", 2, "--duration-s", 8, "--report", "/srv/load.json")
+    wait_until(lambda: "Peak viewers: 0" not in run_checked("braidcast", "audience-report", log_path), "a session")
+    assert run_checked("systemctl", "show", "--value", "--property", "NRestarts", unit) == "0"
+
+
 def check_upgrade(old_package, new_package, sample_path):
     assert run_checked("systemd-detect-virt", "--container") == "systemd-nspawn"
     assert not CONFIG_DIRECTORY.exists(), f"{CONFIG_DIRECTORY} exists; expected a container without Braidcast"
@@ -87,11 +106,13 @@ def check_upgrade(old_package, new_package, sample_path):
         result = subprocess.run(["braidcast", "watch", link], capture_output=True, timeout=30)
         assert b"the token was revoked" in result.stderr and not result.stdout
     assert set(get_unit_properties("NRestarts")) == {"0"}
+    check_template_unit()
 
     run_checked("systemctl", "stop", *EXTRA_UNITS)
     run_checked("dpkg", "--purge", "braidcast")
     assert set(get_unit_properties("MainPID")) == {"0"}
     assert set(get_unit_properties("LoadState")) == {"not-found"}
+    assert fetch_url("http://127.0.0.1:9711/health")[0] is None
     assert (CONFIG_DIRECTORY / "publisher.key").exists()
     print("passed")
 

@@ -95,9 +95,11 @@ void add_stream_metrics(const SeederStatistics& statistics, MonitorSnapshot& sna
   add_series(
       "seeder_stream_skipped_segments_total", [](const auto& stream) { return stream.reported_counts.skipped_count; },
       "Skipped segments that the stream's viewers reported to this seeder");
+  constexpr const char* kRefusalHelp = "1 if it lacks the memory or the bandwidth for the stream";
+  add_series(
+      "seeder_stream_refused", [](const auto&) { return 0; }, kRefusalHelp);
   for (const std::string& name : statistics.refused_streams)
-    snapshot.add_metric("seeder_stream_refused", 1, "1 if it lacks the memory or the bandwidth for the stream")
-        .labels = {{"stream_name", name}};
+    snapshot.add_metric("seeder_stream_refused", 1, kRefusalHelp).labels = {{"stream_name", name}};
 }
 
 std::string describe_problem(const PublisherStatistics& statistics) {
