@@ -14,4 +14,4 @@ largest of four seeders went from 1,000 Mbit/s to 40, below its load, and then t
 
 **systemd.** `ExecReload=kill -HUP` alone would reload nothing: the service reads a credential, which systemd 252 copies only at the start. The units
 therefore copy that file into the service's runtime directory as root. They use `cp --remove-destination` without a later `chmod`, so the service cannot
-redirect root with a symbolic link. The tests run the units' commands and `systemd-analyze verify`; the units have not run under a real systemd.
+redirect root with a symbolic link. Under systemd 252 in a container, `check_package_upgrade.py` upgrades from 0.3.0, and starts and reloads an instance of the seeder's template.

@@ -18,16 +18,17 @@ struct alignas(kCacheLineSize) Connection {
   MessageKey key{};
   Endpoint endpoint;
   Claims::Role role = Claims::Role::kViewer;
-  bool needs_status = false;
-  bool has_sent_media = false;
-  bool is_shed = false;
-  bool needs_exact_timing = false;                     // Its newest request had a RequestTiming.
+  bool needs_status : 1 = false;
+  bool has_sent_media : 1 = false;
+  bool is_shed : 1 = false;
+  bool is_blocked : 1 = false;                         // By FlowControl.
+  bool needs_exact_timing : 1 = false;                 // Its newest request had a RequestTiming.
   JobPriority job_priority = JobPriority::kSpareCopy;  // As JobSchedule::priority.
   std::uint8_t viewer_limit = 0;
   StreamIndex stream_index = 0;
   std::uint8_t proven_part_index = 0;
-  bool is_blocked = false;  // By FlowControl.
   ReportTotals report_totals;
+  std::optional<IssuerId> issuer_id;  // Of an issued token.
   std::uint32_t status_sequence = 0;
   std::uint32_t corruption_report_sequence = 0;
   // From `open_time` to ViewerActivity::activity_start_time. A TimePoint would take another cache line.
@@ -35,7 +36,6 @@ struct alignas(kCacheLineSize) Connection {
   TimePoint corruption_report_time = kDistantPast;
   std::uint32_t report_interval = 0;  // For CapacityEstimator::add_report.
   std::uint32_t viewer_id = 0;
-  std::optional<IssuerId> issuer_id;  // Of an issued token.
   RequestReplayFilter requests;
   TimePoint open_time;
   TimePoint request_time;              // Of the request with the highest sequence number.

@@ -3,7 +3,7 @@
     measure_session_log_cost.py SAMPLE.ts [VIEWER_COUNT]
 
 The sample must last two minutes. In each of three runs, two of four equal seeders have a log. The sessions last only
-15 s, so they cause about 100 times the lines per second of a match.
+15 s, so they cause far more lines per second than a match.
 """
 import sys
 import tempfile

@@ -4,7 +4,9 @@ import json
 import os
 import signal
 
+from browser_site import start_seeders_behind_link
 from processes import BRAIDCAST, allocate_address, fetch_metrics, run_braidcast, wait_until
+from test_page_transports import wait_for_transport
 from tokens import issue_token
 
 VIEWER_COUNT = 30
@@ -102,3 +104,22 @@ def test_report_never_overwrites_a_log_or_repeats_a_token(deployment, tmp_path):
     assert result.returncode == 2 and "expected two files" in result.stderr
     result = run_braidcast("audience-report", tmp_path / "log", "--token-id", deployment.token_path.read_text())
     assert result.returncode == 2 and "16 hex digits" in result.stderr and "braidcast-viewer" not in result.stderr
+
+
+def test_browser_reports_one_session_across_a_change_of_transport(deployment, site, tmp_path, long_sample_path):
+    site.write_websocket_config(start_seeders_behind_link(deployment, 5, "--session-log", tmp_path / "sessions"))
+    deployment.start_publisher(long_sample_path)
+    browser = site.start_browser("chromium")
+    browser.wait_for_events("played", 6, timeout_s=60)
+    deployment.link.send_signal(signal.SIGHUP)  # Blocks UDP.
+    wait_for_transport(browser, "websocket")
+    played_count = len(browser.wait_for_events("played", 6))
+    for seeder in deployment.seeders:
+        seeder.terminate()
+    for seeder in deployment.seeders:
+        seeder.wait(30)
+    report = make_report(tmp_path)
+    assert (report["sessions"], report["peak_viewers"]) == (1, 1)
+    assert played_count - 4 <= report["played_segments"] <= len(browser.read_events("played")) + 1
+    for name in ["webtransport", "websocket"]:
+        assert report["transports"][name]["played_segments"] > 0 and report["transports"][name]["mean_rtt_ms"] >= 20
