@@ -18,6 +18,10 @@ that the fan complains of. The totals continue instead, and a period number lets
 A viewer reports every 2 s to one sender, which keeps the newest report and writes it every 2 minutes and when the connection ends. Writing each report would be
 2.7 billion lines for a million fans and 90 minutes; the generator's match has 58 million. The last report goes to all senders, because one of them may be dead.
 
+At first viewers always reported. The 40 further bytes every 2 s changed the course of every simulation, and two tests that hold only on some seeds, beside known issues, each had one
+skip (`SkipsEndAfterASlowdownBehindAShaper`, `JobsWaitForAPredictedSegment`). A Welcome now says whether its seeder has a log. A pool without one gets no reports, and a viewer
+never reports to a seeder that would discard them. Scenarios have no log, so they do not cover the reports' bytes.
+
 `BackgroundWriter` stops for good at its first error and takes formatted text. This log must resume after a full disk and follow a rename, so it has its own thread.
 
 ## Measurements

@@ -101,7 +101,8 @@ std::optional<ConnectionOffer> Handshaker::accept_welcome(TimePoint now, const D
                          .load = welcome.load,
                          .clock = welcome.clock,
                          .published_segment = welcome.newest_commit ? welcome.newest_commit->descriptor.segment : 0,
-                         .process_id = welcome.process_id};
+                         .process_id = welcome.process_id,
+                         .logs_sessions = welcome.logs_sessions};
 }
 
 }  // namespace braidcast

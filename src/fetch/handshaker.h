@@ -20,6 +20,7 @@ struct ConnectionOffer {
   ClockReading clock;
   SegmentNumber published_segment = 0;  // The newest that the seeder held.
   ProcessId process_id = 0;
+  bool logs_sessions = false;
 
   // Leaves time to retransmit the opening request.
   [[nodiscard]] bool is_valid(TimePoint now) const { return now - hello_time < kWelcomeLifetime - 5s; }

@@ -15,6 +15,11 @@ constexpr Duration kPlayerBufferDuration = 200ms;
 std::uint32_t round_count(double value) { return saturate_cast<std::uint32_t>(value + 0.5); }
 std::uint32_t round_milliseconds(Duration duration) { return round_count(to_milliseconds(duration)); }
 
+// A connection that is not open may still belong to the previous stream.
+bool takes_reports(const Path& path) {
+  return path.is_open() && path.get_connection().value().get_offer().logs_sessions;
+}
+
 }  // namespace
 
 QualityMeter::QualityMeter(std::uint64_t random_seed, bool has_sessions, NodeOutput& output)
@@ -81,9 +86,11 @@ void QualityMeter::record_played(const PlayedEvent& event) {
 
 std::optional<QualityReport> QualityMeter::take_due_report(TimePoint now, const Path& path, const FetchState& state,
                                                            bool (*is_usable)(TimePoint, const Path&)) {
-  if (now - session_.report_time < kReportInterval || !is_usable(now, path)) return std::nullopt;
+  if (now - session_.report_time < kReportInterval || !takes_reports(path) || !is_usable(now, path))
+    return std::nullopt;
   const Path* recipient = find_path(state.paths, session_.recipient);
-  if (recipient != nullptr && recipient != &path && is_usable(now, *recipient)) return std::nullopt;
+  if (recipient != nullptr && recipient != &path && takes_reports(*recipient) && is_usable(now, *recipient))
+    return std::nullopt;
   session_.recipient = path.get_endpoint();
   session_.report_time = now;
   sample_link(state.senders);
@@ -120,7 +127,8 @@ QualityReport QualityMeter::make_report(TimePoint now) const {
   return report;
 }
 
-QualityReport QualityMeter::make_final_report(TimePoint now) const {
+std::optional<QualityReport> QualityMeter::make_final_report(TimePoint now, const Path& path) const {
+  if (!takes_reports(path)) return std::nullopt;
   QualityReport report = make_report(now);
   report.is_final = true;
   return report;

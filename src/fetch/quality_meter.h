@@ -34,7 +34,8 @@ class QualityMeter final : public NodeOutput {
   std::optional<QualityReport> take_due_report(TimePoint now, const Path& path, const FetchState& state,
                                                bool (*is_usable)(TimePoint, const Path&));
   [[nodiscard]] bool is_recipient(const Path& path) const { return path.get_endpoint() == session_.recipient; }
-  [[nodiscard]] QualityReport make_final_report(TimePoint now) const;
+  // Returns none unless the sender of `path` takes reports.
+  [[nodiscard]] std::optional<QualityReport> make_final_report(TimePoint now, const Path& path) const;
 
   void send_burst(const Burst& burst) override { output_.send_burst(burst); }
   void emit_event(Event event) override;

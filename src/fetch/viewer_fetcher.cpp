@@ -62,8 +62,8 @@ ViewerFetcher::ViewerFetcher(const FetcherConfig& config, NodeOutput& output, Fe
 }
 
 void ViewerFetcher::switch_stream(TimePoint now, const Credential& credential, const Verifier& verifier) {
-  const ClientReport report{.quality = quality_meter_.make_final_report(now)};
   for (auto& path : state_.paths) {
+    const ClientReport report{.quality = quality_meter_.make_final_report(now, *path)};
     const bool has_jobs = !path->get_jobs().empty();
     get_job_table().release_jobs(*path);
     if ((has_jobs || quality_meter_.is_recipient(*path)) && path->is_open())

@@ -86,7 +86,7 @@ ByteView encode_message(const Welcome& welcome, const MessageKey& key, MessageBu
   writer.write_u8(pack_flags(welcome.load.is_draining, welcome.newest_commit.has_value(), welcome.load.is_corrupting) |
                   static_cast<std::uint8_t>(retry_steps << kWelcomeFlagCount));
   writer.write_u16(static_cast<std::uint16_t>(std::clamp<Duration>(welcome.hello_age, 0ms, kMaxHelloAge) / 1ms));
-  writer.write_u8(pack_flags(welcome.load.is_cpu_limited, welcome.has_open_stream));
+  writer.write_u8(pack_flags(welcome.load.is_cpu_limited, welcome.has_open_stream, welcome.logs_sessions));
   if (welcome.newest_commit) writer.write_commit(*welcome.newest_commit);
   write_count(writer, "member count", welcome.members.size(), kMaxWelcomeMemberCount);
   for (const MemberRecord& member : welcome.members) writer.write_member_record(member);
@@ -134,7 +134,7 @@ void read_message(WireReader& reader, Welcome& welcome) {
   welcome.retry_delay = (flags >> kWelcomeFlagCount) * kRetryDelayStep;
   welcome.hello_age = reader.read_u16() * 1ms;
   reader.require_condition(welcome.retry_delay <= kMaxRetryDelay && welcome.hello_age <= kMaxHelloAge);
-  reader.read_flags(welcome.load.is_cpu_limited, welcome.has_open_stream);
+  reader.read_flags(welcome.load.is_cpu_limited, welcome.has_open_stream, welcome.logs_sessions);
   if (has_commit) welcome.newest_commit = reader.read_commit();
   welcome.members.resize(reader.read_bounded(kMaxWelcomeMemberCount));
   for (MemberRecord& member : welcome.members) member = reader.read_member_record();

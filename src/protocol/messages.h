@@ -96,6 +96,7 @@ struct Welcome {
   bool has_open_stream = false;
   std::optional<DataRate> media_rate;            // For a survey. See SegmentWindow::get_media_rate.
   std::optional<StreamCertificate> certificate;  // For a viewer of a named stream.
+  bool logs_sessions = false;                    // It asks viewers for QualityReports.
   SiteId site = kDefaultSite;
   PoolTag pool_tag = 0;
 };

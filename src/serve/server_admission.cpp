@@ -133,6 +133,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   welcome.hello_age = hello_age;
   welcome.process_id = process_id_;
   if (hello->claims.role == Claims::Role::kViewer) welcome.certificate = stream_key->certificate;
+  welcome.logs_sessions = session_recorder_.has_sink();
   welcome.site = host_state_.site;
   welcome.pool_tag = host_state_.pool_tag;
   welcome.has_open_stream = content.has_open_stream;

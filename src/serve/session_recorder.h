@@ -19,6 +19,7 @@ class SessionRecorder {
   SessionRecorder& operator=(const SessionRecorder&) = delete;
   ~SessionRecorder();
 
+  [[nodiscard]] bool has_sink() const { return sink_ != nullptr; }
   void add_report(TimePoint now, Duration unix_time_offset, const Connection& connection, std::string_view stream_name,
                   const QualityReport& report);
   void remove_connection(ConnectionId id, ConnectionEnd end);

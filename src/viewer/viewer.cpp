@@ -177,8 +177,7 @@ void Viewer::finish_viewer(TimePoint now, std::string error) {
   while (!fetcher_.get_paths().empty()) {
     const Path& path = **std::ranges::max_element(fetcher_.get_paths(), {}, get_priority);
     ClientReport report = fetcher_.take_unsent_report();
-    // A connection that is not open may still belong to the previous stream.
-    if (path.is_open()) report.quality = fetcher_.get_quality_meter().make_final_report(now);
+    report.quality = fetcher_.get_quality_meter().make_final_report(now, path);
     fetcher_.remove_sender(now, Endpoint(path.get_endpoint()), report);
   }
   output_.emit_event(FinishedEvent{std::move(error)});
