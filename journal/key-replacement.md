@@ -37,3 +37,5 @@ it could not verify its successor's epoch, and would compete with it. Seeders ac
 
 Two mistakes were found by reading, before any run. The new signer was first derived from the old signer's seed, which the leaked key contains. And viewers were assumed
 to learn certificates from routine probes, but in a pool without spare seeders they send none. They now ask a sender after 12 s without a Welcome.
+
+A test that revokes the key of the active publisher found a third: seeders kept any publisher that still responded, whether or not the catalog listed it, so the revoked one did not stop.

@@ -55,10 +55,10 @@ PublisherClient::PublisherClient(const PublisherClientConfig& config, const Stre
   add_route(std::nullopt);
 }
 
-void PublisherClient::set_publishers(TimePoint now, const std::vector<Endpoint>& publishers) {
+void PublisherClient::set_publishers(TimePoint now, const std::vector<Endpoint>& publishers, bool keeps_responsive) {
   std::erase_if(routes_, [&](const Route& route) {
     return route.publisher && std::ranges::count(publishers, *route.publisher) == 0 &&
-           !route.session.is_responsive(now);
+           !(keeps_responsive && route.session.is_responsive(now));
   });
   for (const Endpoint& publisher : publishers) {
     if (std::ranges::count(routes_, publisher, &Route::publisher) > 0) continue;

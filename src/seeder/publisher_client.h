@@ -63,8 +63,8 @@ class PublisherClient {
   // For the member record, by which viewers, peers and the publisher weight this seeder.
   void set_upload_cap(DataRate upload_cap) { state_.upload_cap = upload_cap; }
   void set_advertised_endpoint(const Endpoint& endpoint) { state_.advertised_endpoint = endpoint; }
-  // Adds the listed publishers, and removes those that are neither listed nor responsive.
-  void set_publishers(TimePoint now, const std::vector<Endpoint>& publishers);
+  // Adds the listed publishers, and removes the others, with `keeps_responsive` only those that do not respond.
+  void set_publishers(TimePoint now, const std::vector<Endpoint>& publishers, bool keeps_responsive = true);
   // Each sends heartbeats at once.
   void report_state(TimePoint now);
   void report_draining(TimePoint now);

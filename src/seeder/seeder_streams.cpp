@@ -76,7 +76,9 @@ void Seeder::apply_catalog(TimePoint now) {
     for (const auto& [endpoint, publisher] : stream.publishers) publishers.push_back(endpoint);
     if (Replica* replica = replicas_.find_replica(number)) {
       replica->set_certificate(stream.certificate, stream.accepts_replaced_key);
-      replica->get_publisher_client().set_publishers(now, publishers);
+      // A publisher whose key was withdrawn may still respond.
+      replica->get_publisher_client().set_publishers(now, publishers,
+                                                     /*keeps_responsive=*/!stream.certificate.find_replaced_key());
       replicas_.update_timeout(*replica);
     } else if (drain_end_time_ == kNever && stream.local_refusal == LeaseResult::kGranted) {
       Replica& new_replica = add_replica(derive_stream_seeder_key(config_.key, stream.certificate), publishers);
