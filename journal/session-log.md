@@ -40,3 +40,5 @@ The first row cannot resolve 2%. The other two give about 0.6%, for sessions tha
 830 MiB. Its totals equaled the generator's. In `test_audience.py`, the played and skipped segments equal the viewers' own counts while two of seven seeders are killed.
 
 The first plot of that match had labels such as `1e+06` that overlapped the axis title.
+
+The fuzzer of the parser and the reports ran 77,946 inputs in 4 minutes with AddressSanitizer and UBSan, and found nothing.

@@ -26,7 +26,8 @@ struct RevocationList : RevocationStorage {
 class KeyReplacementTest : public testing::TestWithParam<int>, protected RevocationList, protected NodeNetwork {
  protected:
   KeyReplacementTest() {
-    for (int port = 1; port <= GetParam(); ++port) start_seeder(port, {.peers = make_endpoints({1, 2})});
+    first_seeder_ = &start_seeder(1, {.peers = make_endpoints({1, 2})});
+    for (int port = 2; port <= GetParam(); ++port) start_seeder(port, {.peers = make_endpoints({1, 2})});
     keys_.push_back(issue_stream_key(kKey, {.name = "league/a", .id = 5}));
     publish_stream(0);
     advance_time(3s);
@@ -62,6 +63,7 @@ class KeyReplacementTest : public testing::TestWithParam<int>, protected Revocat
     EXPECT_THAT(viewer.log, testing::Not(HasSubstr("corrupt")));
   }
 
+  Seeder* first_seeder_;
   std::vector<StreamKey> keys_;
 };
 
@@ -104,6 +106,22 @@ TEST_P(KeyReplacementTest, RevokingTheActiveKeyMovesTheStreamToItsReplacement) {
   advance_time(10s);
   EXPECT_THAT(get_observations(kPublisherPort + 10).exit_error, Optional(HasSubstr("was revoked")));
   EXPECT_EQ(get_observations(kPublisherPort + 10).published_count, 0);
+}
+
+TEST_P(KeyReplacementTest, WithdrawnKeySignsNothingThatASeederAccepts) {
+  const auto accepts_epoch = [&](const StreamKey& key) {
+    EpochRecord record{.epoch = first_seeder_->get_statistics().streams.at(0).epoch + 1000};
+    sign_record(record, derive_signer(key));
+    MessageBuffer buffer;
+    const ByteView notice = encode_message(Notice{record}, derive_control_key(derive_seeder_key(key)), buffer);
+    first_seeder_->receive_datagram(get_time(), {make_endpoint(kPublisherPort + 1), notice});
+    return first_seeder_->get_statistics().streams.at(0).epoch == record.epoch;
+  };
+  start_replacement();
+  revoke_key(0);
+  advance_time(37s);
+  EXPECT_FALSE(accepts_epoch(keys_[0]));
+  EXPECT_TRUE(accepts_epoch(keys_[1]));
 }
 
 INSTANTIATE_TEST_SUITE_P(PoolSizes, KeyReplacementTest, testing::Values(4, 12));
