@@ -5,7 +5,7 @@ import urllib.parse
 
 import pytest
 
-from processes import REPOSITORY, allocate_address, fetch_metrics, fetch_url, run_braidcast, wait_until
+from processes import BRAIDCAST, REPOSITORY, allocate_address, fetch_metrics, fetch_url, run_braidcast, wait_until
 
 ALERTS_PATH = REPOSITORY / "monitoring" / "alerts.yml"
 SCRAPE_INTERVALS_S = [5, 10, 15, 30, 60, 120]
@@ -282,6 +282,22 @@ def wait_for_health(address, status, text):
     wait_until(has_expected_health, f"status {status} and {text!r} from {address}")
 
 
+def list_origin_metric_names(deployment):
+    """Those of a CDN origin with several streams, once it has added one."""
+    token_path, secret_path = deployment.directory / "origin.token", deployment.directory / "cdn.secret"
+    secret_path.write_text("s" * 32)
+    run_braidcast("token", "--key", deployment.publisher_key_path, "--operator", "--streams", "*", "--output",
+                  token_path, check=True)
+    address = allocate_address()
+    origin = deployment.start_process("origin", [
+        BRAIDCAST, "watch", "--token-file", token_path, "--seeders", deployment.get_seeder_addresses(), "--streams",
+        "*", "--cdn-origin", allocate_address(), "--cdn-secret-file", secret_path, "--metrics", address])
+    origin.wait_for_log("added")
+    names = {name.split("{")[0] for name in fetch_metrics(address)}
+    origin.terminate()
+    return names
+
+
 def test_prometheus_scrapes_every_role_and_raises_an_alert(deployment, long_sample_path):
     addresses = publisher_address, viewer_address, *seeder_addresses = [allocate_address() for _ in range(5)]
     has_result = start_prometheus(deployment, {"main": addresses})
@@ -300,6 +316,7 @@ def test_prometheus_scrapes_every_role_and_raises_an_alert(deployment, long_samp
         text = fetch_url(f"http://{address}/metrics")[1]
         assert subprocess.run(["promtool", "check", "metrics"], input=text, text=True).returncode == 0
         names |= set(fetch_metrics(address))
+    names |= list_origin_metric_names(deployment)
     assert set(re.findall(r"(?<!:)braidcast_\w+", ALERTS_PATH.read_text())) <= names
     assert set(re.findall(r"braidcast_\w+", (REPOSITORY / "docs" / "monitoring.md").read_text())) == names
 
