@@ -187,6 +187,7 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   PlayerSegment segment = make_player_segment(event, viewer_->get_node().get_token().content_secret);
   const std::optional<SkipReason> skip_reason = release_gate_.check_segment(read_clock(), event);
   segment.follows_gap |= release_gate_.follows_skip() || follows_switch_;
+  segment.paced_time = std::chrono::steady_clock::now() + viewer_->get_node().get_settled_lead();
   if (skip_reason) {
     status_tracker_.record_skip(read_clock(), *skip_reason);
     return drop_segment(segment, format_skip_reason(*skip_reason));

@@ -126,11 +126,12 @@ class HttpOutput::Server {
     const std::shared_ptr<PlayerQueue> queue =
         hub_.add_player(start_point, content_type != kTransportStreamType, client);
     if (!queue) return make_http_error(503, fmt::format("{} players are connected", StreamHub::kMaxPlayerCount));
-    const auto poll_piece = [=, this, is_sending = false]() mutable -> std::optional<SharedBytes> {
+    const auto poll_piece = [=, this, is_sending = false, has_started = false]() mutable -> std::optional<SharedBytes> {
       if (std::exchange(is_sending, false)) queue->pop_segment();
       if (queue->is_finished()) return nullptr;
       const std::optional<PlayerSegment> segment = queue->wait_for_segment(0s);
-      if (!segment) return std::nullopt;
+      if (!segment || (!has_started && std::chrono::steady_clock::now() < segment->paced_time)) return std::nullopt;
+      has_started = true;
       SharedBytes bytes = convert_segment(*segment);
       if (!bytes && !hub_.suspend_player(queue, client)) return std::nullopt;
       is_sending = true;
@@ -177,7 +178,7 @@ HttpOutput::~HttpOutput() = default;
 std::string HttpOutput::get_url() const { return server_->get_url(); }
 
 bool HttpOutput::write_segment(const PlayerSegment& segment) {
-  server_->get_statistics().record_outcome(segment.number, "");
+  server_->get_statistics().record_outcome(segment.number, "", segment.paced_time);
   return server_->get_hub().write_segment(segment);
 }
 

@@ -7,6 +7,7 @@
 namespace braidcast {
 
 using SharedBytes = std::shared_ptr<const Bytes>;
+using SteadyTime = std::chrono::steady_clock::time_point;
 
 // A decrypted segment. All outputs share one copy of the bytes.
 struct PlayerSegment {
@@ -21,6 +22,8 @@ struct PlayerSegment {
   std::optional<Commit> commit;
   TimePoint local_ingest_time{};  // By the viewer's clock.
   TimePoint deadline = kNever;    // As in PlayedEvent.
+  // A segment that the viewer releases before this time starts no player and counts as no lag until then.
+  SteadyTime paced_time{};
 
   [[nodiscard]] SegmentLength get_length() const {
     return {duration, commit ? commit->descriptor.target_duration : kDefaultSegmentDuration};

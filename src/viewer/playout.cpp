@@ -120,6 +120,7 @@ void Playout::add_part(TimePoint now, const PartPointer& part) {
   TimelineEntry* entry = timeline_.find_entry(part->get_manifest().descriptor.segment);
   if (entry == nullptr || !entry->add_part(part)) return;
   record_completion(now, entry->segment);
+  settled_.is_tried = false;
   if (releases_early_ || start_lead_.is_active() || entry->has_reused_parts ||
       now >= schedule_.compute_deadline(entry->local_ingest_time) - get_release_guard(now))
     next_timeout_ = now;
@@ -141,6 +142,8 @@ void Playout::update_live_delay(TimePoint now) {
 }
 
 void Playout::process_timeouts(TimePoint now) {
+  if (now < next_timeout_ && now >= settled_.get_timeout()) return try_settled_release(now);
+  settled_ = {};
   if (delay_controller_) update_live_delay(now);
   if (timeline_.get_newest().segment != 0) reporter_.detect_pause(now);
   if (reporter_.is_resuming()) report_rest_of_recorded_stream(now);
@@ -151,6 +154,7 @@ void Playout::process_timeouts(TimePoint now) {
   update_downloads(now);
   release_guard_.record_delay(now, std::max(now - release_time_, Duration{}));
   next_timeout_ = release_time_ = release_entries(now);
+  if (now >= settled_.get_timeout()) try_settled_release(now);
 }
 
 void Playout::start_timeline(TimePoint now) {
@@ -264,6 +268,14 @@ TimePoint Playout::release_entries(TimePoint now) {
       if (is_finished()) return kNever;
       continue;
     }
+    if (const TimelineEntry& entry = timeline_.get_entries().front(); entry.segment == played_segment_) {
+      const TimePoint time = schedule_.compute_deadline(entry.local_ingest_time) -
+                             compute_release_lead(now, timeline_.get_stream_entries());
+      if (now < time) return std::min(time, refresh_time);
+      report_played_segment();
+      timeline_.remove_first_entry(now);
+      continue;
+    }
     if (reporter_.is_between_streams())
       reporter_.begin_next_stream(timeline_.get_stream_entries(), timeline_.get_next_end());
     if (!reporter_.align_with_successor(timeline_.get_entries().front())) return now + kPollInterval;
@@ -281,7 +293,10 @@ TimePoint Playout::release_entries(TimePoint now) {
     if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(timeline_.get_stream_entries()));
     if (!entry.is_complete()) deadline = std::min(deadline, compute_blocking_deadline(now));
     const TimePoint release_time = deadline - compute_release_lead(now, timeline_.get_stream_entries());
-    if (now < release_time) return std::min({release_time, refresh_time, compute_lead_timeout(now)});
+    if (now < release_time) {
+      settled_ = {deadline - ReleaseGuard::compute_settled_duration(deadline - entry.local_ingest_time), release_time};
+      return std::min({release_time, refresh_time, compute_lead_timeout(now)});
+    }
     if (now >= deadline - kFinalGuard) {
       if (const TimePoint time = reporter_.compute_estimate_time(timeline_.get_stream_entries()) - kFinalGuard;
           now < time)
@@ -394,14 +409,20 @@ void Playout::play_first_entry(TimePoint now) {
   TimelineEntry& entry = timeline_.get_entries().front();
   const Commit& commit = entry.commit.value();
   if (reporter_.may_repeat_media(entry)) return skip_first_entry(now, SkipReason::kPossibleRepeat);
-  const bool is_contiguous = reporter_.is_contiguous(entry);
-  if (!is_contiguous && !preroll_.is_continued_by(commit)) keyframe_gate_.record_break();
+  if (!reporter_.is_contiguous(entry) && !preroll_.is_continued_by(commit)) keyframe_gate_.record_break();
   if (!keyframe_gate_.can_play(commit.flags)) return skip_first_entry(now, SkipReason::kNoKeyframe);
   if (reporter_.overlaps_report(entry) || (!reporter_.has_begun() && start_selector_.is_premature(now)))
     return skip_first_entry(now, SkipReason::kLate);
+  emit_first_entry(now);
+  report_played_segment();
+  timeline_.remove_first_entry(now);
+}
 
-  const bool follows_gap =
-      played_count_ > 0 ? !is_contiguous || reporter_.is_between_streams() : preroll_.has_gap_before(commit);
+void Playout::emit_first_entry(TimePoint now) {
+  const TimelineEntry& entry = timeline_.get_entries().front();
+  const Commit& commit = entry.commit.value();
+  const bool follows_gap = played_count_ > 0 ? !reporter_.is_contiguous(entry) || reporter_.is_between_streams()
+                                             : preroll_.has_gap_before(commit);
   preroll_.finish_preroll();
   if (!std::exchange(is_input_unverified_, commit.flags.is_unverified) && is_input_unverified_) {
     output_.emit_event(
@@ -410,14 +431,17 @@ void Playout::play_first_entry(TimePoint now) {
   }
   reporter_.record_played(entry);
   keyframe_gate_.record_played(commit.flags);
-  playout_delay_ = now - entry.local_ingest_time;
+  playout_delay_ = now + settled_lead_ - entry.local_ingest_time;
   const TimePoint deadline = schedule_.compute_deadline(entry.local_ingest_time);
   start_lead_.record_release(now, deadline);
-  output_.emit_event(
-      PlayedEvent{{commit, std::move(entry.parts)}, follows_gap, deadline, false, entry.local_ingest_time});
+  output_.emit_event(PlayedEvent{{commit, entry.parts}, follows_gap, deadline, false, entry.local_ingest_time});
   ++played_count_;
-  fetcher_.report_segment(true);
-  timeline_.remove_first_entry(now);
+  played_segment_ = entry.segment;
+  has_unreported_play_ = true;
+}
+
+void Playout::report_played_segment() {
+  if (std::exchange(has_unreported_play_, false)) fetcher_.report_segment(true);
 }
 
 void Playout::skip_first_entry(TimePoint now, SkipReason reason) {

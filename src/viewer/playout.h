@@ -43,8 +43,11 @@ class Playout {
   // Plays nothing until a reading that arrives at `time` or later agrees with the clock estimate.
   void require_clock_confirmation(TimePoint time) { clock_check_time_ = time; }
 
+  // Before its end: has the fetcher count a settled segment whose paced time has not come.
+  void report_played_segment();
+
   void process_timeouts(TimePoint now);
-  [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
+  [[nodiscard]] TimePoint get_next_timeout() const { return std::min(next_timeout_, settled_.get_timeout()); }
 
   // The first published segment that starts with a keyframe, is complete and waits for its deadline.
   [[nodiscard]] std::optional<Segment> find_preview_segment();
@@ -56,8 +59,19 @@ class Playout {
   [[nodiscard]] std::uint64_t get_played_count() const { return played_count_; }
   [[nodiscard]] std::uint64_t get_skipped_count() const { return reporter_.get_skipped_count(); }
   [[nodiscard]] Duration get_playout_delay() const { return playout_delay_; }
+  // During a PlayedEvent: how much later it would have come if its segment were not settled.
+  [[nodiscard]] Duration get_settled_lead() const { return settled_lead_; }
 
  private:
+  // The first entry, if it waits for nothing but its release time. See ReleaseGuard::compute_settled_duration.
+  struct SettledRelease {
+    TimePoint time = kNever;
+    TimePoint paced_time = kNever;  // Its release time by the adaptive guard.
+    bool is_tried = false;          // Since its last part.
+
+    [[nodiscard]] TimePoint get_timeout() const { return is_tried ? kNever : time; }
+  };
+
   static constexpr Duration kPollInterval = 10ms;  // For conditions that change without an event.
 
   // Whether `edge` is from an earlier epoch, and the newest one is still active with a later copy of the feed.
@@ -87,12 +101,15 @@ class Playout {
   [[nodiscard]] bool is_first_entry_duplicate(TimePoint now);
   [[nodiscard]] SkipReason find_skip_reason() const;  // Of the first entry.
   void play_first_entry(TimePoint now);
+  // Leaves the entry in the timeline.
+  void emit_first_entry(TimePoint now);
   void skip_first_entry(TimePoint now, SkipReason reason);
 
   // These are in playout_early_release.cpp.
   // Returns whether it has played or omitted the first entry, which need not be due.
   bool try_early_release(TimePoint now);
   [[nodiscard]] bool can_play_early(TimePoint now) const;
+  void try_settled_release(TimePoint now);
   [[nodiscard]] bool can_end_preroll(TimePoint now) const;
   bool advance_preroll(TimePoint now);
   // When try_early_release must next be called for `start_lead_`.
@@ -112,6 +129,12 @@ class Playout {
   TimePoint clock_check_time_ = kDistantPast;
   TimePoint next_timeout_ = kNever;
   TimePoint release_time_ = kNever;  // The last result of release_entries. An event may bring `next_timeout_` forward.
+  SettledRelease settled_;
+  Duration settled_lead_{};
+  // The last that was played. A settled one keeps its entry and its download until its paced time, because the
+  // fetcher takes a download's removal for its deadline.
+  SegmentNumber played_segment_ = 0;
+  bool has_unreported_play_ = false;
   SegmentNumber received_segment_ = 0;           // The newest of which a manifest or the commit has arrived.
   std::vector<SegmentNumber> backlog_segments_;  // From schedule_backlog. They need not have entries.
   StreamEnd announced_end_;                      // Of the newest commit that ends a stream.

@@ -1,4 +1,6 @@
 // The part of Playout that handles an entry before it is due. See journal/startup.md.
+#include <utility>
+
 #include "fetch/schedule/repair_policy.h"
 #include "viewer/playout.h"
 
@@ -47,6 +49,19 @@ bool Playout::can_play_early(TimePoint now) const {
     return false;
   if (!reporter_.has_begun()) return can_end_preroll(now);
   return reporter_.is_contiguous(entry) || (played_count_ == 0 && commit.descriptor.position == 0s);
+}
+
+void Playout::try_settled_release(TimePoint now) {
+  settled_.is_tried = true;
+  if (played_count_ == 0 || releases_early_ || start_lead_.is_active() || !can_play_early(now) ||
+      !fetcher_.get_clock().is_confirmed_since(clock_check_time_))
+    return;
+  const TimelineEntry& entry = timeline_.get_entries().front();
+  const SegmentFlags flags = entry.commit.value().flags;
+  if (flags.is_discontinuity || !keyframe_gate_.can_play(flags) || reporter_.overlaps_report(entry)) return;
+  settled_lead_ = std::exchange(settled_, {}).paced_time - now;
+  emit_first_entry(now);
+  settled_lead_ = {};
 }
 
 // From the first played segment on, a late one is a skip.

@@ -12,6 +12,10 @@ class ReleaseGuard {
  public:
   static constexpr Duration kMinDuration = 200ms;
 
+  // For a segment that continues the played media and that no other copy can replace. It neither sets the player's
+  // clock nor gains by waiting, so its guard also covers a delay that no earlier one has announced.
+  static Duration compute_settled_duration(Duration live_delay) { return std::min<Duration>(live_delay / 5, 800ms); }
+
   explicit ReleaseGuard(Duration live_delay) : max_duration_(std::max(kMinDuration, live_delay / 4)) {}
 
   // `delay` is how late a timeout ran.

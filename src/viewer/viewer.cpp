@@ -58,6 +58,7 @@ void Viewer::switch_stream(TimePoint now, std::string_view name) {
   const bool needs_next_token = renewal_query_ && !config_.token.credential.claims.covers_stream(name);
   ViewerToken token = select_stream(needs_next_token ? next_token_ : config_.token, name);
   if (is_finished_) return;
+  playout_->report_played_segment();
   config_.token = std::move(token);
   is_idle_ = false;
   stream_verifier_ = StreamVerifier(config_.token, config_.signature_cache);
@@ -172,6 +173,7 @@ void Viewer::begin_shutdown(TimePoint now) {
 
 void Viewer::finish_viewer(TimePoint now, std::string error) {
   is_finished_ = true;
+  playout_->report_played_segment();
   // The sender that is likeliest to be alive gets the last report.
   const auto get_priority = [](const auto& path) { return std::pair(path->is_open(), path->get_last_receive_time()); };
   while (!fetcher_.get_paths().empty()) {

@@ -71,7 +71,7 @@ struct ViewerStatistics {
   std::uint64_t received_packet_count = 0;
   std::uint64_t duplicate_packet_count = 0;
   std::uint64_t corrupt_packet_count = 0;
-  Duration playout_delay{};               // Of the last played segment, from the ingest of its first byte.
+  Duration playout_delay{};               // From the ingest of the last played segment until its player needs it.
   TimePoint contact_time = kDistantPast;  // When a seeder last answered.
   Commit newest_commit;
   StreamEnd reached_end;            // The last that the playout has reached, or all zeros.
@@ -127,6 +127,8 @@ class Viewer : public Node, private FetchObserver {
   void resume_from_cursor(const PlaybackCursor& cursor) { playout_->resume_from_cursor(cursor); }
   // Includes the event that is being emitted.
   [[nodiscard]] const PlaybackCursor& get_cursor() const { return playout_->get_cursor(); }
+  // See Playout.
+  [[nodiscard]] Duration get_settled_lead() const { return playout_->get_settled_lead(); }
   // The last commit that an earlier process has recorded. It is passed to seeders that know no epoch.
   void set_recorded_commit(const std::optional<Commit>& commit) { epoch_reporter_->set_recorded_commit(commit); }
   // For a transport that discards the datagrams for `seeder` until it has connected, and now has.

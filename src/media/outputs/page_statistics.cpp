@@ -18,12 +18,13 @@ void PageStatistics::update_statistics(ViewerStatistics statistics, const Stream
   for (const SegmentProgress& progress : statistics_.segments) find_or_add_record(progress.segment).progress = progress;
 }
 
-void PageStatistics::record_outcome(SegmentNumber segment, const std::string& skip_reason) {
+void PageStatistics::record_outcome(SegmentNumber segment, const std::string& skip_reason,
+                                    std::chrono::steady_clock::time_point paced_time) {
   const std::lock_guard lock(mutex_);
   SegmentRecord& record = find_or_add_record(segment);
   record.is_finished = true;
   record.skip_reason = skip_reason;
-  if (skip_reason.empty()) play_time_ = std::chrono::steady_clock::now();
+  if (skip_reason.empty()) play_time_ = std::max(std::chrono::steady_clock::now(), paced_time);
 }
 
 void PageStatistics::set_error(const std::string& error) {

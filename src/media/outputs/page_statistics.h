@@ -13,7 +13,8 @@ class PageStatistics {
  public:
   void update_statistics(ViewerStatistics statistics, const StreamStatus& status);
   // `skip_reason` is empty for a played segment.
-  void record_outcome(SegmentNumber segment, const std::string& skip_reason);
+  void record_outcome(SegmentNumber segment, const std::string& skip_reason,
+                      std::chrono::steady_clock::time_point paced_time = {});
   void set_error(const std::string& error);
 
   [[nodiscard]] bool has_error() const;

@@ -1,5 +1,7 @@
 #include "media/outputs/player_queue.h"
 
+#include <algorithm>
+
 namespace braidcast {
 
 bool PlayerQueue::push_segment(SteadyTime now, PlayerSegment segment) {
@@ -14,7 +16,7 @@ bool PlayerQueue::push_segment(SteadyTime now, PlayerSegment segment) {
   segment.follows_gap |= keyframe_gate_.has_break();
   keyframe_gate_.record_played(segment.flags);
   size_ += segment.media->size();
-  entries_.push_back({now, std::move(segment)});
+  entries_.push_back({std::max(now, segment.paced_time), std::move(segment)});
   changed_.notify_one();
   return true;
 }

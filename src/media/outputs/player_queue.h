@@ -10,8 +10,6 @@
 
 namespace braidcast {
 
-using SteadyTime = std::chrono::steady_clock::time_point;
-
 // The segments that one player has not yet read. One thread pushes and another reads.
 class PlayerQueue {
  public:

@@ -40,7 +40,7 @@ bool StreamHub::write_segment(const PlayerSegment& segment) {
     recent_segments_.clear();
   }
   if (segment.flags.starts_with_keyframe) {
-    keyframe_time_ = now;
+    keyframe_time_ = std::max(now, segment.paced_time);
     is_keyframe_after_break_ = segment.follows_break();
     recent_segments_.push_back(make_first_segment(segment, tables));
   } else if (!recent_segments_.empty()) {

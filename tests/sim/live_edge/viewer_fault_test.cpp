@@ -67,7 +67,7 @@ TEST(ViewerFaultTest, ReturnsToTheLiveEdgeAfterASuspension) {
 TEST(ViewerFaultTest, GivesTheReasonLateForAllThatASuspensionCosts) {
   for (const int pause_duration_s : {2, 6}) {
     const SimulationResult result = simulate_viewer_fault("pause", pause_duration_s);
-    EXPECT_GT(result.report.total.skipped_segments, 20);
+    EXPECT_GE(result.report.total.skipped_segments, 20 * (pause_duration_s - 1));
     for (const NodeEvent& event : result.events) {
       const auto* skip = std::get_if<SkippedEvent>(&event.event);
       ASSERT_STREQ(format_skip_reason(skip != nullptr ? skip->reason : SkipReason::kLate), "late");
@@ -91,6 +91,43 @@ TEST(ViewerFaultTest, PlaysAgainAfterARestart) {
     const auto plays = result.find_events<PlayedEvent>(viewer);
     EXPECT_GE(std::ranges::count_if(plays, [](const auto& play) { return play.first > 15s; }), kSecondsAfterFault - 1);
   }
+}
+
+// Each viewer is delayed once, so nothing announces it. The viewers' delays begin at all phases of a segment.
+TEST(ViewerFaultTest, SkipsNothingWhenItsProcessIsDelayedWithoutWarning) {
+  constexpr int kViewerCount = 40;
+  for (const double delay_s : {0.18, 0.37, 0.7}) {
+    std::string viewers;
+    std::string faults;
+    for (int index = 0; index < kViewerCount; ++index) {
+      viewers += fmt::format(R"({{name = "v{}", count = 1, loss_percent = [0, 10], rtt_ms = [20, 290]}},)", index);
+      faults += fmt::format(R"({{at_s = {}, action = "pause", target = "v{}", duration_s = {}}},)", 9 + index * 0.075,
+                            index, delay_s);
+    }
+    // The delays span a takeover, which is when the machines of a test day are busiest.
+    const Report report = simulate_scenario(fmt::format(R"(duration_s = 16
+                     publisher = {{standby = true, standby_offset_ms = [-300, 300]}}
+                     seeders = [{{name = "edge", count = 12, upload_cap_mbps = 60}}]
+                     viewers = [{}]
+                     faults = [{} {{at_s = 7.6, action = "kill", target = "publisher"}}])",
+                                                        viewers, faults))
+                              .report;
+    EXPECT_TRUE(check_report(report));
+    EXPECT_GE(report.total.viewer_segments, kViewerCount * 16);
+    EXPECT_EQ(report.total.skipped_segments, 0) << "delay_s is " << delay_s;
+  }
+}
+
+TEST(ViewerFaultTest, StartsAndResumesItsPlayerOnlyJustBeforeADeadline) {
+  const SimulationResult result = simulate_viewer_fault("partition", 6);
+  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer) {
+    const auto plays = result.find_events<PlayedEvent>(viewer);
+    const auto resumption = std::ranges::find_if(plays, [](const auto& play) { return play.second.follows_gap; });
+    ASSERT_NE(resumption, plays.end());
+    for (const auto& [time, event] : {plays.front(), *resumption})
+      EXPECT_GT(time - event.segment.commit.descriptor.position, 3600ms);
+  }
+  EXPECT_EQ(result.report.total.stall_ms, 0);
 }
 
 }  // namespace

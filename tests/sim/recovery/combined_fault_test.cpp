@@ -125,7 +125,7 @@ TEST(CombinedFaultTest, BriefPauseCostsOnlyTheSegmentsThatAreDueWithinASecondOfI
     EXPECT_TRUE(check_report(result.report));
     visit_viewers(result, [&](NodeIndex viewer) {
       const auto skips = result.find_events<SkippedEvent>(viewer);
-      ASSERT_GE(skips.size(), 2);
+      ASSERT_GE(skips.size(), 1);  // The segment that is due in the first 800 ms has already been released.
       EXPECT_LT(to_seconds(skips.back().first), at_s + 2.5 + 1);
       for (const auto& [time, event] : skips) EXPECT_NE(event.reason, SkipReason::kCongestion);
     });

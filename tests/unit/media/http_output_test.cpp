@@ -214,5 +214,16 @@ TEST_F(HttpOutputTest, KillsASeederOnlyInTheDemoAndFromItsOwnPage) {
   EXPECT_EQ(post_kill(1, get_origin()), 204);
 }
 
+TEST_F(HttpOutputTest, StartsAPlayerAtThePacedTimeOfItsFirstSegment) {
+  PlayerSegment segment = make_segment(StreamBuilder().build_second(1s, true));
+  segment.paced_time = std::chrono::steady_clock::now() + 200ms;
+  const std::string response = send_request("GET /stream.ts HTTP/1.0\r\nHost: localhost\r\n\r\n", [&] {
+    EXPECT_TRUE(output->write_segment(segment));
+    output->end_stream();
+  });
+  EXPECT_GT(response.size(), segment.media->size());
+  EXPECT_GE(std::chrono::steady_clock::now(), segment.paced_time);
+}
+
 }  // namespace
 }  // namespace braidcast

@@ -248,5 +248,13 @@ TEST_F(StreamHubTest, LimitsThePlayerCount) {
   EXPECT_NE(hub.add_player(StreamHub::StartPoint::kNextKeyframe), nullptr);
 }
 
+TEST_F(StreamHubTest, TimeBeforeThePacedTimeIsNeitherLagNorALateJoin) {
+  PlayerSegment segment = make_segment(builder.build_second(1s, true));
+  segment.paced_time = now + 800ms;
+  hub.write_segment(segment);
+  now += 700ms;
+  EXPECT_EQ(hub.add_player(StreamHub::StartPoint::kNextKeyframe)->get_oldest_push_time(), segment.paced_time);
+}
+
 }  // namespace
 }  // namespace braidcast
