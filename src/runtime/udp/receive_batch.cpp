@@ -38,12 +38,13 @@ std::span<const Datagram> ReceiveBatch::receive_datagrams(const UdpSocket& socke
   datagrams_.clear();
   unix_time_offset_.reset();
   for (int index = 0; index < message_count_; ++index) {
-    split_message(messages_[index], slots_[index], socket.get_local_address_table());
+    split_message(messages_[index], slots_[index], socket);
   }
   return datagrams_;
 }
 
-void ReceiveBatch::split_message(mmsghdr& message, const Slot& slot, LocalAddressTable* local_addresses) {
+void ReceiveBatch::split_message(mmsghdr& message, const Slot& slot, const UdpSocket& socket) {
+  LocalAddressTable* local_addresses = socket.get_local_address_table();
   const Endpoint source = to_endpoint(slot.source);
   const ByteView payload(static_cast<const std::uint8_t*>(slot.buffer.iov_base), message.msg_len);
   std::size_t datagram_size = payload.size();
@@ -64,8 +65,12 @@ void ReceiveBatch::split_message(mmsghdr& message, const Slot& slot, LocalAddres
     }
   }
   for (std::size_t offset = 0; offset < payload.size(); offset += datagram_size) {
-    datagrams_.push_back(
-        {source, payload.subspan(offset, std::min(datagram_size, payload.size() - offset)), nullptr, arrival_time});
+    ByteView rest = payload.subspan(offset, std::min(datagram_size, payload.size() - offset));
+    for (; socket.accepts_jumbo_datagrams() && rest.size() > kPacketSize && has_message_type(rest, MessageType::kMedia);
+         rest = rest.subspan(kPacketSize)) {
+      datagrams_.push_back({source, rest.first(kPacketSize), nullptr, arrival_time});
+    }
+    datagrams_.push_back({source, rest, nullptr, arrival_time});
   }
 }
 

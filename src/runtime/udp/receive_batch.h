@@ -19,7 +19,7 @@ class ReceiveBatch {
 
   ReceiveBatch();
 
-  // Returns waiting datagrams, with coalesced (UDP_GRO) messages split. They are valid until the next call.
+  // Returns waiting datagrams, with coalesced (UDP_GRO) and jumbo ones split. They are valid until the next call.
   std::span<const Datagram> receive_datagrams(const UdpSocket& socket, int max_count = kMessageCapacity);
 
   // Whether the last call filled the batch, so that more datagrams may be waiting.
@@ -33,7 +33,7 @@ class ReceiveBatch {
         ByteArray<CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
   };
 
-  void split_message(mmsghdr& message, const Slot& slot, LocalAddressTable* local_addresses);
+  void split_message(mmsghdr& message, const Slot& slot, const UdpSocket& socket);
 
   std::unique_ptr<std::uint8_t[]> payloads_;
   std::vector<Slot> slots_;

@@ -91,7 +91,9 @@ void SendBatch::add_burst(const UdpSocket& socket, const Burst& burst) {
                                    : &*copied_messages_.insert(copied_messages_.end(), message.begin(), message.end());
     append_buffer(copy, message.size());
   }
-  add_message(socket, burst.destination, first_buffer_index, datagram_count > 1 ? kPacketSize : 0, arena != nullptr);
+  const int packets_per_datagram = socket.get_packets_per_datagram();
+  add_message(socket, burst.destination, first_buffer_index,
+              datagram_count > packets_per_datagram ? packets_per_datagram * kPacketSize : 0, arena != nullptr);
   if (packet_count == 0 && arena == nullptr && buffers_.size() > first_buffer_index)
     last_lone_message_ = ByteView(copied_messages_).last(burst.message.size());
 }

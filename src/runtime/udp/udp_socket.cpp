@@ -23,17 +23,20 @@ bool set_option(int descriptor, int level, int name, int value) {
 }
 
 template <typename Value>
-Value read_option(int descriptor, int name) {
+Value read_option(int descriptor, int name, int level = SOL_SOCKET) {
   Value value{};
   socklen_t size = sizeof value;
-  getsockopt(descriptor, SOL_SOCKET, name, &value, &size);
+  getsockopt(descriptor, level, name, &value, &size);
   return value;
 }
 
 }  // namespace
 
 UdpSocket::UdpSocket(const SocketConfig& config)
-    : family_(config.local_endpoint.is_ipv4() ? AF_INET : AF_INET6), descriptor_(open_socket(family_)) {
+    : family_(config.local_endpoint.is_ipv4() ? AF_INET : AF_INET6),
+      descriptor_(open_socket(family_)),
+      packets_per_datagram_(config.packets_per_datagram),
+      accepts_jumbo_datagrams_(config.accepts_jumbo_datagrams) {
   Endpoint endpoint = config.local_endpoint;
   if (!descriptor_.is_open() && errno == EAFNOSUPPORT && is_wildcard_address(endpoint)) {
     endpoint = Endpoint::from_ipv4(0, endpoint.port);
@@ -99,6 +102,16 @@ DataSize UdpSocket::read_buffer_size() const {
 
 std::uint64_t UdpSocket::read_receive_drop_count() const {
   return read_option<std::array<std::uint32_t, SK_MEMINFO_VARS>>(get_descriptor(), SO_MEMINFO)[SK_MEMINFO_DROPS];
+}
+
+std::size_t read_max_payload_size(const Endpoint& destination) {
+  const int family = destination.is_ipv4() ? AF_INET : AF_INET6;
+  const FileDescriptor descriptor = open_socket(family);
+  const SocketAddress address = to_socket_address(destination, family);
+  if (connect(descriptor.get(), &address.generic, sizeof address) != 0) return 0;
+  const int mtu = destination.is_ipv4() ? read_option<int>(descriptor.get(), IP_MTU, IPPROTO_IP)
+                                        : read_option<int>(descriptor.get(), IPV6_MTU, IPPROTO_IPV6);
+  return std::max<std::int64_t>(mtu - destination.get_header_size().bytes, 0);
 }
 
 std::size_t raise_descriptor_limit(std::size_t socket_count) {

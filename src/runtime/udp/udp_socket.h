@@ -27,6 +27,10 @@ struct SocketConfig {
   // It is off because it needs CAP_NET_RAW and bypasses the firewall. Turn it on where it measures faster and the
   // machine needs no output rules, NAT or IPsec. See journal/send-backends.md.
   std::string packet_ring_device;
+  // A jumbo datagram is several media packets and the message after them. It saves a software network most of its
+  // work, but only `lab` accepts it, because a real path would lose all of its packets at once. See journal/density.md.
+  int packets_per_datagram = 1;
+  bool accepts_jumbo_datagrams = false;
 };
 
 // A bound, non-blocking UDP socket. SendBatch and ReceiveBatch perform its I/O.
@@ -48,6 +52,8 @@ class UdpSocket {
 
   [[nodiscard]] bool uses_gso() const { return uses_gso_; }
   void disable_gso() { uses_gso_ = false; }
+  [[nodiscard]] int get_packets_per_datagram() const { return packets_per_datagram_; }
+  [[nodiscard]] bool accepts_jumbo_datagrams() const { return accepts_jumbo_datagrams_; }
 
   // Null unless the socket listens on a fixed port of a wildcard address.
   [[nodiscard]] LocalAddressTable* get_local_address_table() const { return local_addresses_.get(); }
@@ -60,10 +66,16 @@ class UdpSocket {
   FileDescriptor descriptor_;
   Endpoint local_endpoint_;
   bool uses_gso_ = false;
+  int packets_per_datagram_;
+  bool accepts_jumbo_datagrams_;
   std::shared_ptr<LocalAddressTable> local_addresses_;
   std::unique_ptr<ZeroCopyArena> zero_copy_arena_;
   std::unique_ptr<PacketRing> packet_ring_;
 };
+
+// The largest UDP payload that this machine's route to `destination` carries unfragmented, or 0 without a route.
+// Sends nothing.
+std::size_t read_max_payload_size(const Endpoint& destination);
 
 // Raises the soft limit on open files to the hard limit. Throws UserError if that is too low for `socket_count`.
 // Returns how many sockets the process can then open.

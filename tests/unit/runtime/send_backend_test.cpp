@@ -58,6 +58,35 @@ TEST(SendBatchTest, SuccessiveCopiesOfALoneMessageShareOneMessage) {
   EXPECT_EQ(receive_bytes(other_receiver, 1), Bytes(100, 2));
 }
 
+TEST(SendBatchTest, JumboDatagramsCarryTheSamePacketsInFewerDatagrams) {
+  const Segment segment = sample::seal_segment(sample::generate_media(kPartMediaSize));
+  const Bytes message(40, static_cast<std::uint8_t>(MessageType::kStatus));
+  SendBatch batch;
+  for (const bool uses_offload : {true, false}) {
+    const UdpSocket receiver({.local_endpoint = kLoopback, .uses_gro = uses_offload, .accepts_jumbo_datagrams = true});
+    for (const int packets_per_datagram : {2, 7, 50, 55}) {
+      UdpSocket sender(
+          {.local_endpoint = kLoopback, .uses_gso = uses_offload, .packets_per_datagram = packets_per_datagram});
+      for (int packet_count = 0; packet_count <= kMaxBurstPacketCount; ++packet_count) {
+        const PacketSelection selection{segment.parts[0].get(),
+                                        select_lowest_packets(~PacketMask{0x1010}, packet_count)};
+        const Burst burst{receiver.get_local_endpoint(), {&selection, 1}, message};
+        batch.add_burst(sender, burst);
+        ASSERT_EQ(batch.send_bursts(sender), 0);
+        ASSERT_EQ(receive_bytes(receiver, packet_count + 1), concatenate_datagrams(burst));
+      }
+    }
+  }
+
+  // Any other socket sees one datagram, which no node accepts.
+  const UdpSocket receiver({kLoopback});
+  UdpSocket sender({.local_endpoint = kLoopback, .packets_per_datagram = 50});
+  const PacketSelection selection{segment.parts[0].get(), make_prefix_mask(49)};
+  batch.add_burst(sender, {receiver.get_local_endpoint(), {&selection, 1}, message});
+  ASSERT_EQ(batch.send_bursts(sender), 0);
+  EXPECT_EQ(receive_bytes(receiver, 1).size(), 49 * kPacketSize + message.size());
+}
+
 // As that of a seeder, with timestamps.
 UdpSocket open_sender(ZeroCopyMode mode) {
   return UdpSocket({.local_endpoint = kLoopback, .uses_timestamps = true, .zero_copy_mode = mode});
