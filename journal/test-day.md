@@ -118,3 +118,9 @@ bootstrap seeders averaged 45% of their CPU, against 23% for the others.
 
 All runs on real machines and the large simulations used 940 core-hours. The 1,000 machines took 741, of which 345
 were their start.
+
+## 200 viewers on each machine
+
+The changes are in [density.md](density.md) and [release-guard.md](release-guard.md). One machine cannot answer this question: do 200 viewers and
+three seeders fit 2 cores beside the user-space tunnel and other tenants, through a takeover? Ten machines are the fewest with a pool of test day's proportions.
+Only if they pass do 100 answer the next: how slow is the slowest machine, and does a seeder kill every second cost anything?

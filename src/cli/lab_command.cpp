@@ -8,6 +8,7 @@
 #include "runtime/address/socket_address.h"
 #include "runtime/logging/log.h"
 #include "runtime/loop/core_count.h"
+#include "runtime/udp/udp_socket.h"
 #include "testbed/lab/host_merge.h"
 #include "testbed/lab/records_file.h"
 #include "testbed/lab/supervisor.h"
@@ -34,7 +35,9 @@ struct LabOptions {
   int base_port = kDefaultBasePort;
   int clock_tolerance_ms = 50;
   int poll_interval_ms = -1;
+  int max_packets_per_datagram = kMaxBurstPacketCount + 1;
   bool has_dedicated_publisher = false;
+  bool hashes_all_packets = false;
   bool is_verbose = false;
   SupervisorOptions supervisor;
 };
@@ -56,6 +59,16 @@ std::vector<Endpoint> resolve_hosts(const std::vector<std::string>& names) {
   return hosts;
 }
 
+// As many as the routes to all other hosts carry unfragmented.
+int select_packets_per_datagram(const LabPlan& plan, int max_count) {
+  std::size_t size = plan.host_count > 1 ? max_count * kPacketSize : 0;
+  for (int index = 0; index < plan.host_count; ++index) {
+    if (index != plan.host_index)
+      size = std::min(size, read_max_payload_size({plan.hosts[index].address, plan.base_port}));
+  }
+  return std::max(static_cast<int>(size / kPacketSize), 1);
+}
+
 void place_on_hosts(const LabOptions& options, const Scenario& scenario, LabPlan& plan) {
   if (std::cmp_greater_equal(options.host_index, options.hosts.size())) {
     throw UserError("--host-index is {}; expected a value below {}, the length of --hosts", options.host_index,
@@ -75,6 +88,7 @@ void place_on_hosts(const LabOptions& options, const Scenario& scenario, LabPlan
   plan.hosts = resolve_hosts(options.hosts);
   plan.host_count = static_cast<int>(plan.hosts.size());
   plan.host_index = options.host_index;
+  plan.packets_per_datagram = select_packets_per_datagram(plan, options.max_packets_per_datagram);
   plan.start_unix_time = std::chrono::milliseconds{options.start_time_ms};
   plan.clock_tolerance = std::chrono::milliseconds{options.clock_tolerance_ms};
 }
@@ -121,6 +135,7 @@ int run_lab_command(LabOptions& options) {
                .overrides = options.scenario.get_overrides(),
                .base_port = static_cast<std::uint16_t>(options.base_port),
                .has_dedicated_publisher = options.has_dedicated_publisher,
+               .hashes_all_packets = options.hashes_all_packets,
                .is_verbose = options.is_verbose};
   options.hosts.empty() ? place_on_loopback(scenario, plan) : place_on_hosts(options, scenario, plan);
   plan.poll_interval =
@@ -152,6 +167,8 @@ CommandRunner configure_lab_command(CLI::App& parser) {
                     "The publisher's UDP port; seeders use those from 2 above it");
   add_number_option(parser, "--poll-interval-ms", options->poll_interval_ms, 0, 10,
                     "Time resolution; default: 1 to 8, by the nodes per core");
+  parser.add_flag("--hash-all-packets", options->hashes_all_packets,
+                  "Every viewer hashes every packet; default: it compares it with its process's verified copy");
   parser.add_flag("--verbose", options->is_verbose, "Print every node's log messages");
 
   CLI::Option* hosts =
@@ -168,11 +185,14 @@ CommandRunner configure_lab_command(CLI::App& parser) {
   CLI::Option* dedicated =
       add_constrained_flag(parser, "--dedicated-publisher", options->has_dedicated_publisher,
                            "The first host, and the second with a standby, run no seeder and no viewer");
+  CLI::Option* packet_count = add_number_option(
+      parser, "--max-packets-per-datagram", options->max_packets_per_datagram, 1, kMaxBurstPacketCount + 1,
+      "A burst crosses the network in jumbo datagrams as far as the MTU allows; 1 turns that off");
   hosts->type_name("HOST,")->needs(host_index, start_time, directory);
   start_time->type_name("T");
   directory->type_name("DIR");
-  for (CLI::Option* option : {host_index, start_time, tolerance, dedicated}) option->needs(hosts);
-  for (CLI::Option* option : {hosts, host_index, start_time, directory, tolerance, dedicated})
+  for (CLI::Option* option : {host_index, start_time, tolerance, dedicated, packet_count}) option->needs(hosts);
+  for (CLI::Option* option : {hosts, host_index, start_time, directory, tolerance, dedicated, packet_count})
     option->group("Several machines");
   parser.footer(
       "The exit status is 0 if every promise and every limit of the scenario held, 1 if one did not, and 2 on a usage\n"

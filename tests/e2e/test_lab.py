@@ -105,6 +105,9 @@ def test_two_hosts_merge_into_one_report(tmp_path, start_lab):
     assert report["passed"] and report["violations"] == NO_VIOLATIONS, report
     assert report["viewer_count"] == 10 and report["skipped_segments"] == 0 and report["recovery_checked_count"] > 0
     assert 0.2 < report["diagnostics"]["machines"]["cross_machine_traffic_ratio"] < 0.8
+    assert report["diagnostics"]["machines"]["jumbo_datagram_host_count"] == 2
+    assert report["diagnostics"]["machines"]["unconnected_pair_count"] == 0
+    assert any("2 of 2 hosts sent jumbo datagrams" in note for note in report["notes"])
 
     records_path = tmp_path / "output1" / "host-1.records"
     records_path.write_bytes(records_path.read_bytes()[:-20])
@@ -116,10 +119,11 @@ def test_two_hosts_merge_into_one_report(tmp_path, start_lab):
 def test_publisher_and_standby_each_have_a_dedicated_host(tmp_path, start_lab):
     path = write_scenario(tmp_path, 7, [dict(at_s=3.6, action="kill", target="publisher")],
                           "\n[publisher]\nstandby = true\n")
-    for host in start_hosts(start_lab, path, 3, "--dedicated-publisher"):
+    for host in start_hosts(start_lab, path, 3, "--dedicated-publisher", "--max-packets-per-datagram", 1):
         assert host.wait(timeout=60) == 0, host.read_log()
     report = run_for_report(tmp_path, "merge-reports", tmp_path)
     assert report["passed"] and report["skipped_segments"] == 0, report
+    assert report["diagnostics"]["machines"]["jumbo_datagram_host_count"] == 0
     assert run_for_report(tmp_path, "merge-reports", tmp_path / "output2")["viewer_count"] == 10
 
 

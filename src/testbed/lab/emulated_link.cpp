@@ -138,7 +138,12 @@ PathProfile EmulatedLink::get_path(const Endpoint& peer) {
   return last_path_->second;
 }
 
-void EmulatedLink::receive_datagram(TimePoint now, const Datagram& datagram) {
+Datagram EmulatedLink::share_packet(const Datagram& datagram) const {
+  return config_.part_cache != nullptr ? config_.part_cache->share_packet(datagram) : datagram;
+}
+
+void EmulatedLink::receive_datagram(TimePoint now, const Datagram& received_datagram) {
+  const Datagram datagram = share_packet(received_datagram);
   const DataSize ip_size = compute_ip_size(datagram.source, datagram.payload.size());
   if (config_.observe_arrival) config_.observe_arrival(now, datagram.source, ip_size);
   replay_timeouts(now);
@@ -219,9 +224,10 @@ void EmulatedLink::deliver_inbound_packets(TimePoint now) {
     const auto [time, run, packet_index] = deliveries_.front();
     deliveries_.pop_front();
     if (!is_blocked(run->source)) {
+      // The part of a copied packet may have become complete during its delay.
       NodeDecorator::receive_datagram(
-          now, {run->source, run->part ? run->part->get_packets(packet_index) : run->payload, run->part.get(),
-                to_time_point(time) - run->socket_delay});
+          now, share_packet({run->source, run->part ? run->part->get_packets(packet_index) : run->payload,
+                             run->part.get(), to_time_point(time) - run->socket_delay}));
     }
     if (--run->pending_count == 0) release_run(*run);
   }

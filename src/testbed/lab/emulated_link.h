@@ -5,6 +5,7 @@
 #include <set>
 
 #include "runtime/host/node_decorator.h"
+#include "testbed/lab/verified_part_cache.h"
 #include "testbed/link/reno_flows.h"
 #include "testbed/scenario/fault_schedule.h"
 
@@ -20,6 +21,7 @@ struct EmulatedLinkConfig {
   bool replays_timeouts = false;
   std::vector<Endpoint> publishers;          // For `condition.is_isolated_from_publisher`.
   std::vector<Endpoint> other_site_servers;  // For `condition.is_split`.
+  VerifiedPartCache* part_cache = nullptr;   // Optional. The link then queues references to its packets, not copies.
   // Optional. Only one end of a path may apply it: in a scenario, the viewer.
   std::function<PathProfile(const Endpoint& peer)> find_path;
   // Optional. Sees each datagram at the socket, with its IP size, before the link delays or drops it.
@@ -39,7 +41,7 @@ class EmulatedLink : public NodeDecorator {
   [[nodiscard]] DataSize get_sent_size() const { return sent_size_; }
   [[nodiscard]] const LinkCounters& get_uplink_counters() const { return uplink_.get_counters(); }
 
-  void receive_datagram(TimePoint now, const Datagram& datagram) override;
+  void receive_datagram(TimePoint now, const Datagram& received_datagram) override;
   void process_timeouts(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_timeout() const override;
   void begin_shutdown(TimePoint now) override;
@@ -71,6 +73,7 @@ class EmulatedLink : public NodeDecorator {
 
   [[nodiscard]] bool is_blocked(const Endpoint& peer) const;
   [[nodiscard]] PathProfile get_path(const Endpoint& peer);
+  [[nodiscard]] Datagram share_packet(const Datagram& datagram) const;
   void replay_timeouts(TimePoint now);
   static void insert_step(std::deque<InboundStep>& steps, const InboundStep& step);
   void transmit_run(LinkTime time, InboundRun& run);

@@ -25,6 +25,7 @@ std::string serialize_common_plan(LabPlan plan) {
   plan.hosts.clear();
   plan.host_index = 0;
   plan.poll_interval = {};
+  plan.packets_per_datagram = 1;
   plan.is_verbose = false;
   return serialize_message(plan);
 }
@@ -95,6 +96,32 @@ std::optional<std::string> describe_hosts_with_skips(const std::vector<HostRecor
   entries.reserve(descriptions.size());
   for (const auto& [skip_count, description] : descriptions) entries.push_back(description);
   return fmt::format("viewers on {} hosts reported skips: {}", entries.size(), format_list(entries));
+}
+
+void add_datagram_mode(const std::vector<HostRecords>& hosts, Report& report) {
+  const auto get_packet_count = [](const HostRecords& host) { return host.plan.packets_per_datagram; };
+  const auto jumbo_host_count = std::ssize(hosts) - std::ranges::count(hosts, 1, get_packet_count);
+  report.diagnostics["machines/jumbo_datagram_host_count"] = static_cast<double>(jumbo_host_count);
+  if (jumbo_host_count == 0) return;
+  report.notes.push_back(fmt::format(
+      "{} of {} hosts sent jumbo datagrams of up to {} packets; the emulated links dropped and delayed each packet",
+      jumbo_host_count, hosts.size(), get_packet_count(*std::ranges::max_element(hosts, {}, get_packet_count))));
+}
+
+void add_unheard_hosts(const std::vector<HostRecords>& hosts, Report& report) {
+  double& pair_count = report.diagnostics["machines/unconnected_pair_count"];
+  std::multimap<int, int, std::greater<>> host_indexes;
+  for (const HostRecords& host : hosts) {
+    pair_count += host.unheard_host_count;
+    if (host.unheard_host_count > 0) host_indexes.emplace(host.unheard_host_count, host.plan.host_index);
+  }
+  std::vector<std::string> entries;
+  entries.reserve(host_indexes.size());
+  for (const auto& [count, index] : host_indexes) entries.push_back(fmt::format("host {} lacked {}", index, count));
+  if (!entries.empty()) {
+    report.notes.push_back(fmt::format("{} hosts had not heard all others when the stream started: {}", entries.size(),
+                                       format_list(entries)));
+  }
 }
 
 void add_usage(const std::vector<HostRecords>& hosts, Duration stream_duration, Report& report) {
@@ -193,6 +220,8 @@ Report merge_host_records(std::vector<HostRecords> hosts) {
   report.title = fmt::format("{}, seed {}, real processes on {}", world.get_scenario().name, world.get_scenario().seed,
                              host_count == 1 ? "one machine" : fmt::format("{} hosts", host_count));
   add_usage(hosts, world.get_stream_duration(), report);
+  add_datagram_mode(hosts, report);
+  add_unheard_hosts(hosts, report);
   report.diagnostics["machines/count"] = host_count;
   report.diagnostics["machines/missing_count"] = static_cast<double>(missing_hosts.size());
   report.diagnostics["machines/cut_short_count"] = static_cast<double>(cut_short_hosts.size());

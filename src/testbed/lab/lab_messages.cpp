@@ -94,13 +94,15 @@ BRAIDCAST_SERIALIZE(LinkProfile, uplink, downlink, queue_limit, downlink_queue_t
 BRAIDCAST_SERIALIZE(NodeCondition, link, is_partitioned, is_isolated_from_publisher, corrupt_ratio, is_split,
                     has_lost_feed)
 BRAIDCAST_SERIALIZE(LabPlan, scenario_name, scenario_text, trace_texts, overrides, hosts, host_count, host_index,
-                    base_port, has_dedicated_publisher, start_unix_time, clock_tolerance, poll_interval, is_verbose)
+                    base_port, has_dedicated_publisher, start_unix_time, clock_tolerance, poll_interval,
+                    packets_per_datagram, hashes_all_packets, is_verbose)
 BRAIDCAST_SERIALIZE(PublisherState, epoch, checkpoint)
 BRAIDCAST_SERIALIZE(WorkerCommand, kind, node, condition, bootstrap_seeders, restart_time, start_time, publisher_state)
 BRAIDCAST_SERIALIZE(ProcessUsage, role, cpu_time, peak_memory_bytes, max_timer_lateness, socket_drop_count, sent_bytes,
                     received_bytes, remote_received_bytes, remote_activity)
 BRAIDCAST_SERIALIZE(WorkerSnapshot, records, usage, publisher_state)
-BRAIDCAST_SERIALIZE(HostRecords, plan, is_complete, end_time, records, processes, cpu_utilization, failures)
+BRAIDCAST_SERIALIZE(HostRecords, plan, is_complete, end_time, records, processes, cpu_utilization, failures,
+                    unheard_host_count, columns)
 
 template <typename Message>
 std::string serialize_message(const Message& message) {

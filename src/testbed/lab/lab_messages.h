@@ -48,6 +48,8 @@ struct HostRecords {
   std::vector<ProcessUsage> processes;
   std::vector<float> cpu_utilization;  // Of the whole machine, from 0 to 1, in each second of the true clock.
   std::vector<std::string> failures;   // Workers and nodes that ended although no fault hit them.
+  int unheard_host_count = 0;          // Those from which no ping had arrived when the stream started.
+  std::vector<std::string> columns;    // Only in a file. See record_columns.h.
 };
 
 // Defined for LabPlan and the types above. deserialize_message throws UserError.

@@ -20,7 +20,9 @@ struct LabPlan {
   bool has_dedicated_publisher = false;  // The publishers' hosts run no seeder and no viewer.
   Duration start_unix_time{};            // Of the stream.
   Duration clock_tolerance{};
-  Duration poll_interval = 1ms;  // Of the workers' event loops.
+  Duration poll_interval = 1ms;     // Of the workers' event loops.
+  int packets_per_datagram = 1;     // Of this host's servers. See SocketConfig.
+  bool hashes_all_packets = false;  // Viewers do not share a VerifiedPartCache.
   bool is_verbose = false;
 };
 
@@ -40,7 +42,10 @@ class LabLayout {
 
   [[nodiscard]] int get_host_index(NodeIndex node) const;
   [[nodiscard]] std::vector<NodeIndex> list_nodes(NodeRange range, int host_index) const;
-  [[nodiscard]] int get_port_count() const;
+  [[nodiscard]] int get_port_count() const;  // Of the servers.
+  [[nodiscard]] std::uint16_t get_ping_port() const {
+    return static_cast<std::uint16_t>(plan_.base_port + get_port_count());
+  }
 
   // The rest requires the plan's `hosts`.
   [[nodiscard]] Endpoint get_server_endpoint(NodeIndex server) const;

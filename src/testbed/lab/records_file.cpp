@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <memory>
+#include <utility>
 
 #include "common/error.h"
+#include "testbed/lab/record_columns.h"
 #include "testbed/report/file_io.h"
 
 namespace braidcast {
@@ -13,9 +15,10 @@ namespace {
 
 constexpr std::string_view kExtension = ".records";
 // Change it with any serialized type.
-constexpr std::string_view kSignature = "braidcast records 6\n";
-// Higher levels gain a few percent, for several times the CPU time on a machine that is under load.
-constexpr int kCompressionLevel = 7;
+constexpr std::string_view kSignature = "braidcast records 7\n";
+// A file is rewritten every second while the machine is under load, and then once more.
+constexpr int kInterimCompressionLevel = 3;
+constexpr int kFinalCompressionLevel = 19;
 // About 5 million viewers, far more than one machine hosts.
 constexpr std::size_t kMaxUncompressedSize = std::size_t{1} << 32;
 constexpr std::size_t kMaxCompressionRatio =
@@ -41,9 +44,11 @@ std::vector<std::filesystem::path> find_records_files(const std::filesystem::pat
 
 void write_records_file(const std::filesystem::path& path, HostRecords records) {
   records.plan.hosts.clear();
+  records.columns = extract_columns(records.records.viewers);
   const std::string plain = serialize_message(records);
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel,
+                         records.is_complete ? kFinalCompressionLevel : kInterimCompressionLevel);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
   std::string compressed(ZSTD_compressBound(plain.size()), '\0');
   const std::size_t size =
@@ -64,7 +69,9 @@ HostRecords read_records_file(const std::filesystem::path& path) {
   if (ZSTD_decompress(plain.data(), plain.size(), compressed.data(), compressed.size()) != size || plain.empty()) {
     throw UserError("{} is truncated or damaged", path.string());
   }
-  return deserialize_message<HostRecords>(plain);
+  auto records = deserialize_message<HostRecords>(plain);
+  restore_columns(std::exchange(records.columns, {}), records.records.viewers);
+  return records;
 }
 
 }  // namespace braidcast

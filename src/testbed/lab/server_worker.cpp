@@ -12,16 +12,18 @@ namespace {
 // The socket and the emulated link of a server.
 struct ServerSocket {
   ServerSocket(WorkerContext& context, const WorkerCommand& command)
-      : host(context.get_loop(), {.socket = {.local_endpoint = context.get_layout().get_local_endpoint(
-                                                 context.get_layout().get_server_endpoint(command.node).port),
-                                             .buffer_size = kServerBufferSize,
-                                             .uses_timestamps = true},
-                                  .handle_event =
-                                      [&context, node = command.node](const Event& event) {
-                                        context.log_event(node, event);
-                                        if (std::holds_alternative<FinishedEvent>(event))
-                                          context.get_loop().request_stop();
-                                      }}),
+      : host(context.get_loop(),
+             {.socket = {.local_endpoint = context.get_layout().get_local_endpoint(
+                             context.get_layout().get_server_endpoint(command.node).port),
+                         .buffer_size = kServerBufferSize,
+                         .uses_timestamps = true,
+                         .packets_per_datagram = context.get_layout().get_plan().packets_per_datagram,
+                         .accepts_jumbo_datagrams = true},
+              .handle_event =
+                  [&context, node = command.node](const Event& event) {
+                    context.log_event(node, event);
+                    if (std::holds_alternative<FinishedEvent>(event)) context.get_loop().request_stop();
+                  }}),
         link(host, context.make_link_config(command.node, command.condition)) {}
 
   NodeHost host;

@@ -9,6 +9,7 @@
 #include "runtime/loop/core_count.h"
 #include "runtime/loop/signal_watcher.h"
 #include "runtime/udp/udp_socket.h"
+#include "testbed/lab/host_pinger.h"
 #include "testbed/lab/records_file.h"
 #include "testbed/lab/worker_handle.h"
 #include "testbed/scenario/check_inputs.h"
@@ -57,6 +58,7 @@ class Supervisor {
     for (const NodeIndex server : servers) {
       const UdpSocket probe({.local_endpoint = layout_.get_local_endpoint(layout_.get_server_endpoint(server).port)});
     }
+    if (host_.plan.host_count > 1) pinger_.emplace(loop_, layout_);
     for (const NodeIndex server : servers) {
       if (const Duration start_time = world_.get_server_start_time(server); start_time > -kWarmUpDuration) {
         node_workers_[server] = nullptr;
@@ -198,6 +200,7 @@ class Supervisor {
   void run_tick() {
     const auto second = static_cast<std::size_t>(read_true_time() / kTickInterval);
     tick_timer_.set_deadline(layout_.get_start_time() + kTickInterval * (second + 1));
+    if (pinger_ && second == 0) host_.unheard_host_count = pinger_->count_unheard_hosts();
     const CpuTicks ticks = read_cpu_ticks();
     host_.cpu_utilization.resize(
         second, static_cast<float>((ticks.busy - cpu_ticks_.busy) / std::max(ticks.total - cpu_ticks_.total, 1.0)));
@@ -267,6 +270,7 @@ class Supervisor {
   Timer tick_timer_;
   Timer finish_timer_;
   SignalWatcher signal_watcher_;
+  std::optional<HostPinger> pinger_;
   HostRecords host_;                                            // Without the workers' records.
   std::vector<std::unique_ptr<WorkerHandle>> workers_;          // Also those that have ended.
   absl::flat_hash_map<NodeIndex, WorkerHandle*> node_workers_;  // Null until a later stream's publisher starts.

@@ -1,5 +1,6 @@
 #include "testbed/check/viewer_recorder.h"
 #include "testbed/lab/recorded_node.h"
+#include "testbed/lab/verified_part_cache.h"
 #include "testbed/lab/worker.h"
 #include "testbed/scenario/check_inputs.h"
 #include "testbed/scenario/stream_choice.h"
@@ -46,7 +47,8 @@ class ViewerMachine : public NodeDecorator {
 
 struct ViewerSocket {
   ViewerSocket(WorkerContext& context, NodeIndex node, EmulatedLinkConfig link_config, EventHandler handle_event)
-      : host(context.get_loop(), {.socket = {.local_endpoint = context.get_layout().get_viewer_endpoint(node)},
+      : host(context.get_loop(), {.socket = {.local_endpoint = context.get_layout().get_viewer_endpoint(node),
+                                             .accepts_jumbo_datagrams = true},
                                   .handle_event = std::move(handle_event)}),
         link(host, std::move(link_config)) {}
 
@@ -57,8 +59,10 @@ struct ViewerSocket {
 // One viewer from its start to its end: socket, link, recorder, clock and node, in that order.
 class LabViewer : public ViewerSocket, private RecordedNode {
  public:
-  LabViewer(WorkerContext& context, const WorkerCommand& command, const ViewerToken& token, EventHandler handle_event)
-      : ViewerSocket(context, command.node, make_link_config(context, command), std::move(handle_event)),
+  // `part_cache` is optional.
+  LabViewer(WorkerContext& context, const WorkerCommand& command, const ViewerToken& token,
+            VerifiedPartCache* part_cache, EventHandler handle_event)
+      : ViewerSocket(context, command.node, make_link_config(context, command, part_cache), std::move(handle_event)),
         RecordedNode(link, context.get_layout().get_start_time()),
         profile_(context.get_world().get_node(command.node)),
         context_(context),
@@ -127,8 +131,10 @@ class LabViewer : public ViewerSocket, private RecordedNode {
   }
 
   // The callbacks run only after construction.
-  EmulatedLinkConfig make_link_config(WorkerContext& context, const WorkerCommand& command) {
+  EmulatedLinkConfig make_link_config(WorkerContext& context, const WorkerCommand& command,
+                                      VerifiedPartCache* part_cache) {
     EmulatedLinkConfig config = context.make_link_config(command.node, command.condition);
+    config.part_cache = part_cache;
     config.downlink_trace = context.get_world().get_traced_link(command.node);
     config.downlink_trace.start_time += context.get_layout().get_start_time().time_since_epoch();
     config.observe_arrival = [this, observe_arrival = config.observe_arrival](TimePoint now, const Endpoint& source,
@@ -183,7 +189,7 @@ class LabViewer : public ViewerSocket, private RecordedNode {
 class ViewerWorker : public Worker {
  public:
   explicit ViewerWorker(WorkerContext& context)
-      : context_(context), tokens_(context.get_world().issue_viewer_tokens(/*token_id=*/0)) {}
+      : context_(context), tokens_(context.get_world().issue_viewer_tokens(/*token_id=*/0)), part_cache_(tokens_) {}
 
   void execute_command(const WorkerCommand& command) override {
     using Kind = WorkerCommand::Kind;
@@ -223,7 +229,9 @@ class ViewerWorker : public Worker {
           remove_viewer(node);
       });
     };
-    viewers_[command.node] = std::make_unique<LabViewer>(context_, command, tokens_[stream_index], handle_event);
+    viewers_[command.node] = std::make_unique<LabViewer>(
+        context_, command, tokens_[stream_index],
+        context_.get_layout().get_plan().hashes_all_packets ? nullptr : &part_cache_, handle_event);
   }
 
   void remove_viewer(NodeIndex node) {
@@ -236,6 +244,7 @@ class ViewerWorker : public Worker {
 
   WorkerContext& context_;
   std::vector<ViewerToken> tokens_;  // By stream index.
+  VerifiedPartCache part_cache_;
   std::map<NodeIndex, std::unique_ptr<LabViewer>> viewers_;
 };
 
