@@ -65,6 +65,8 @@ A collection from 1,000 machines has 67 kB for each. The worst case here is 200 
 | Rows, zstd level 7 | 119 |
 | Columns of differences, level 19 for the final file | 84 |
 
+With 3 seeders for each 200 viewers, and four such hosts on one core, which skipped 92%, the files had 47 to 48 kB. A healthy host's has 25 kB.
+
 The guess that sender spans would dominate was wrong: they took 9 kB. The times at which viewers learned of and skipped segments took 31 kB, and the
 traces of the first 12 viewers much of the rest. Dropping detail above a size limit was rejected, because the worst machines are those to examine.
 

@@ -124,3 +124,16 @@ were their start.
 The changes are in [density.md](density.md) and [release-guard.md](release-guard.md). One machine cannot answer this question: do 200 viewers and
 three seeders fit 2 cores beside the user-space tunnel and other tenants, through a takeover? Ten machines are the fewest with a pool of test day's proportions.
 Only if they pass do 100 answer the next: how slow is the slowest machine, and does a seeder kill every second cost anything?
+
+All runs, in their order, with `bench/test_day.sh` and jumbo datagrams of 50 packets. No machine was excluded or replaced. The ten machines had 2 cores each, and ran
+1,600 viewers and 24 seeders, with three seeder kills and a publisher kill. The last three runs compared settings, because only such machines show what a wakeup costs there.
+
+| machines | settings | skipped | violations | cores of all viewers, seeders | peak CPU, median and highest | longest delay of a viewer process |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 | two viewer processes, polls every 3.5 ms | 0 of 83,237 | 0 | 2.68, 1.40 | 88%, 97% | 234 ms |
+| 10 | and huge pages | 0 of 83,249 | 0 | 2.53, 1.44 | 83%, 95% | 250 ms |
+| 10 | and polls every 8 ms | 0 of 83,160 | 0 | 2.21, 1.10 | 71%, 94% | 276 ms |
+| 10 | and one viewer process | 0 of 83,131 | 0 | 1.99, 1.10 | 70%, 92% | 212 ms |
+
+The last row's settings became the defaults for such a machine. They cost 190 ms of the startup's 99th percentile. In that run a machine was busy for 0.74 to 1.12 cores: 0.20 to 0.34 in its
+viewers, 0.10 to 0.16 in its seeders, and the rest in the network. The takeover added 0.2 to 0.3 for a few seconds. Other tenants took up to 0.92 cores, which the peaks include.

@@ -18,7 +18,7 @@ namespace braidcast {
 namespace {
 
 // A loop iteration over this many viewers stays within a few milliseconds.
-constexpr int kViewersPerProcess = 100;
+constexpr int kViewersPerProcess = 250;
 constexpr Duration kTickInterval = 1s;
 constexpr int kTicksPerProgressLine = 10;
 constexpr Duration kFinishTimeout = 10s;
