@@ -1,0 +1,1 @@
+"""The delay from a raw picture to a browser's screen."""
