@@ -74,7 +74,8 @@ def start_mediamtx(arguments: argparse.Namespace, sandbox: Sandbox, servers: Nam
     """Returns the URL of its page. The servers' TCP uses BBR, which suits lossy links best."""
     servers.set_parameters("net.ipv4.tcp_congestion_control=bbr")
     path = sandbox.directory / "mediamtx.yml"
-    path.write_text(json.dumps({"hlsAlwaysRemux": True, "paths": {"live": {"source": f"udp+mpegts://{INPUT_ADDRESS}"}}}))
+    paths = {"live": {"source": f"udp+mpegts://{INPUT_ADDRESS}"}}
+    path.write_text(json.dumps({"hlsAlwaysRemux": True, "paths": paths}))
     sandbox.start_process(servers, [arguments.mediamtx, path])
     return f"http://{SERVER_HOST}:{8888 if system == 'll-hls' else 8889}/live/"
 
@@ -114,8 +115,10 @@ def run_trial(arguments: argparse.Namespace, system: str, link_name: str, seed: 
         sleep_until(start_s + arguments.duration_s)
         end_ms = time.time() * 1000
         pictures = browser.read_pictures()
+        counts = {name: browser.count_events(name) for name in ("played", "skipped")} if kill_seeder else {}
         sandbox.check_processes()
-    return {"system": system, "link": LINKS[link_name].format_label(), **summarize_pictures(pictures, start_ms, end_ms)}
+    return {"system": system, "link": LINKS[link_name].format_label(),
+            **summarize_pictures(pictures, start_ms, end_ms), **counts}
 
 
 def run_trials(arguments: argparse.Namespace) -> None:

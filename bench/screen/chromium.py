@@ -15,6 +15,12 @@ SAMPLER_SCRIPT = f"""(() => {{
   context.imageSmoothingEnabled = false;
   const video = document.querySelector("video");
   window.pictures = [];
+  window.events = [];
+  const dispatchEvent = EventTarget.prototype.dispatchEvent;
+  EventTarget.prototype.dispatchEvent = function (event) {{
+    events.push([Date.now(), event.type, event.detail?.live_delay_ms]);
+    return dispatchEvent.call(this, event);
+  }};
   const readPicture = (now, metadata) => {{
     context.drawImage(video, 0, 0, {WIDTH}, {CODE_HEIGHT}, 0, 0, {BIT_COUNT}, 1);
     const pixels = context.getImageData(0, 0, {BIT_COUNT}, 1).data;
@@ -57,6 +63,10 @@ class Chromium:
     def read_pictures(self) -> list[Picture]:
         return [Picture(time_ms, (time_ms - code) % (1 << BIT_COUNT))
                 for time_ms, code in self._evaluate_script("pictures")]
+
+    def count_events(self, name: str) -> int:
+        """Counts those that scripts have dispatched since start_sampling."""
+        return sum(event[1] == name for event in self._evaluate_script("events"))
 
     def _evaluate_script(self, script: str) -> Any:
         reply = self._call_method("Runtime.evaluate", expression=script, returnByValue=True)
