@@ -313,8 +313,11 @@ TimePoint Playout::release_entries(TimePoint now) {
 }
 
 Duration Playout::compute_release_lead(TimePoint now, std::span<const TimelineEntry> entries) const {
-  return get_release_guard(now) + std::max(compute_continuation_lead(entries),
-                                           std::min(compute_burst_lead(entries), schedule_.get_live_delay() / 2));
+  // A player with its own clock presents a segment somewhat before its deadline, and its decoder reads ahead.
+  const Duration player_lead = releases_early_ && played_count_ > 0 ? ReleaseGuard::kMinDuration : 0s;
+  return get_release_guard(now) + player_lead +
+         std::max(compute_continuation_lead(entries),
+                  std::min(compute_burst_lead(entries), schedule_.get_live_delay() / 2));
 }
 
 // Entries leave in order, and those of a burst share a deadline.

@@ -37,6 +37,15 @@ TEST(ShortDelayTest, ShortestSegmentsSurviveSeederKillsAtADelayOf400Milliseconds
   EXPECT_GT(report.total.recovery_checked_count, 0);
 }
 
+TEST(ShortDelayTest, PlayerWithAClockGetsAShortSegmentAsSoonAsItIsComplete) {
+  const SimulationResult result = simulate_scenario(
+      make_scenario("segment_duration_ms = 250, live_delay_ms = 650", "rtt_ms = 30, releases_early = true", "", 15));
+  const auto plays = result.find_events<PlayedEvent>(result.world.get_viewers().begin);
+  ASSERT_GT(plays.size(), 30U);
+  for (const auto& [time, event] : std::span(plays).subspan(10))
+    EXPECT_LT(time, event.segment.commit.descriptor.position + 340ms);
+}
+
 TEST(ShortDelayTest, TakeoverAtTheDefaultDelayLosesNoShortSegment) {
   for (const int duration_ms : {100, 250, 500}) {
     SCOPED_TRACE(duration_ms);
