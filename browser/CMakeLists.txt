@@ -34,6 +34,8 @@ foreach(script ${scripts})
   cmake_path(GET script FILENAME name)
   configure_file(${script} ${sources}/${name} COPYONLY)
 endforeach()
+include(${root}/cmake/NpmPackage.cmake)
+fetch_caption_decoder(${sources})
 file(MAKE_DIRECTORY ${site})
 foreach(asset site/index.html site/page.css ${root}/web/icon.svg ${root}/web/style.css)
   configure_file(${asset} ${site} COPYONLY)
@@ -44,13 +46,27 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS oldest_browsers.j
 file(READ oldest_browsers.json oldest_browsers)
 string(JSON chrome_version GET ${oldest_browsers} chrome)
 string(JSON safari_version GET ${oldest_browsers} safari)
-function(add_bundle name format)
-  list(TRANSFORM ARGN PREPEND --external:./)
-  add_custom_command(OUTPUT ${site}/${name} DEPENDS ${scripts} oldest_browsers.json WORKING_DIRECTORY ${sources}
-                     COMMAND esbuild ${name} --bundle --format=${format} ${ARGN} --outfile=${site}/${name}
+function(add_bundle name entry format)
+  add_custom_command(OUTPUT ${site}/${name} DEPENDS ${scripts} oldest_browsers.json WORKING_DIRECTORY ${sources} VERBATIM
+                     COMMAND esbuild ${entry} --bundle --format=${format} ${ARGN} --outfile=${site}/${name} --minify
                              --target=chrome${chrome_version},safari${safari_version} --log-level=warning)
   add_custom_target(bundle_${name} ALL DEPENDS ${site}/${name})
 endfunction()
-add_bundle(page.js esm braidcast.js)
-add_bundle(braidcast.js esm)
-add_bundle(worker.js iife)
+add_bundle(page.js page.js esm --external:./braidcast.js)
+add_bundle(braidcast.js braidcast.js esm)
+add_bundle(braidcast.global.js braidcast.js iife --global-name=Braidcast --define:import.meta.url=braidcastScriptUrl
+           --banner:js=var\ braidcastScriptUrl=document.currentScript.src)
+add_bundle(worker.js worker.js iife)
+
+# The npm package.
+file(READ package/package.json manifest)
+string(JSON version GET ${manifest} version)
+set(package_files package/package.json package/braidcast.d.ts package/README.md ${root}/LICENSE
+    ${site}/braidcast.js ${site}/braidcast.global.js ${site}/worker.js ${site}/viewer.wasm)
+set(archive ${CMAKE_BINARY_DIR}/braidcast-player-${version}.tgz)
+add_custom_command(OUTPUT ${archive} DEPENDS ${package_files} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR} VERBATIM
+                   COMMAND ${CMAKE_COMMAND} -E make_directory ${CMAKE_BINARY_DIR}/npm
+                   COMMAND ${CMAKE_COMMAND} -E copy ${package_files} ${CMAKE_BINARY_DIR}/npm
+                   COMMAND npm pack ${CMAKE_BINARY_DIR}/npm --pack-destination ${CMAKE_BINARY_DIR} --loglevel=error)
+add_custom_target(npm_package ALL DEPENDS ${archive})
+add_dependencies(npm_package viewer.wasm bundle_braidcast.js bundle_braidcast.global.js bundle_worker.js)

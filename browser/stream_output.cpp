@@ -2,6 +2,7 @@
 
 #include "page_events.h"
 #include "viewer/gap_accumulator.h"
+#include "viewer/release_guard.h"
 
 namespace braidcast {
 namespace {
@@ -51,7 +52,7 @@ void StreamOutput::play_segment(const PlayedEvent& event) {
     post_gap(make_exact_gap(segment.duration));
     return post_skip({segment.number, *reason, segment.duration});
   }
-  status_tracker_.record_play(read_clock());
+  status_tracker_.record_play(std::max(read_clock(), event.deadline - ReleaseGuard::kMinDuration));
   segment.follows_gap = event.follows_gap || release_gate_.follows_skip();
   post_json({{"type", "played"},
              {"segment", segment.number},

@@ -1,14 +1,7 @@
 // The data of the page that runs the viewer as WebAssembly.
 
-// See src/cli/page_config_command.cpp.
-interface PageConfig {
-  version: number;
-  seeders: string[];
-  websocket_urls?: string[];
-  live_delay_ms: number | "auto";
-  hls_url?: string;
-  certificates: { first_period_index: number; period_s: number; sha256: string[] };
-}
+type PageConfig = import('./package/braidcast').PageConfig;
+type StreamEntry = import('./package/braidcast').StreamEntry;
 
 interface ViewerOptions extends PageConfig {
   token: string;
@@ -37,11 +30,6 @@ interface ViewerEvent extends Partial<Statistics> {
   switchCount?: number;
   token?: string;
   streams?: StreamEntry[];
-}
-
-interface StreamEntry {
-  name: string;
-  is_live: boolean;
 }
 
 // Durations are in seconds.

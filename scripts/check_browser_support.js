@@ -11,7 +11,7 @@ const { api, javascript, webassembly } = require('@mdn/browser-compat-data');
 const OLDEST_BROWSERS = require('../browser/oldest_browsers.json');
 const SITE_DIRECTORY = 'build-browser/site';
 // The page tests for these before it uses them.
-const DETECTED_INTERFACES = /WebTransport|ManagedMediaSource|disableRemotePlayback|fullscreen/i;
+const DETECTED_INTERFACES = /WebTransport|ManagedMediaSource|disableRemotePlayback|DisplayNames|fullscreen/i;
 // By the names that wasm-validate gives those that it accepts by default. It rejects all later features.
 const WASM_FEATURES = {
   'saturating-float-to-int': 'non-trapping-float-to-int-conversions',

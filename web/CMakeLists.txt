@@ -1,7 +1,10 @@
 # Embeds the player page in the executable.
+include(${PROJECT_SOURCE_DIR}/cmake/NpmPackage.cmake)
+fetch_caption_decoder(${CMAKE_CURRENT_BINARY_DIR})
+
 file(GLOB assets CONFIGURE_DEPENDS *.html *.css *.js *.svg)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${assets})
-foreach(asset ${assets})
+foreach(asset ${assets} ${CMAKE_CURRENT_BINARY_DIR}/cml-608.js)
   cmake_path(GET asset FILENAME name)
   file(READ ${asset} content HEX)
   string(REGEX REPLACE "(..)" "\\\\x\\1" content "${content}")

@@ -13,8 +13,9 @@ let track;
  * @param {PlaybackDescription} description
  */
 export function renderFullscreenMessage(video, { label, message }) {
-  const text = document.fullscreenElement === video ? message : '';
-  if (text && FINAL_LABELS.includes(label)) document.exitFullscreen().catch(() => {});
+  const anyVideo = /** @type {any} */ (video); // An iPhone has only the prefixed members.
+  const text = document.fullscreenElement === video || anyVideo.webkitDisplayingFullscreen ? message : '';
+  if (text && FINAL_LABELS.includes(label)) (document.exitFullscreen ? document.exitFullscreen() : anyVideo.webkitExitFullscreen())?.catch(() => {});
   if (text === (/** @type {VTTCue} */ (track?.cues?.[0])?.text ?? '')) return;
   track ??= video.addTextTrack('captions', 'Status');
   track.mode = 'showing';

@@ -7,6 +7,8 @@
 // Positions and durations are in seconds.
 
 import { AudioSelector } from './audio_selector.js';
+import { CaptionDecoder } from './caption_decoder.js';
+import { CaptionTracks } from './caption_tracks.js';
 import { ListenerSet } from './listener_set.js';
 import { MediaTimeline, findLaterIndex } from './media_timeline.js';
 import { MediaWriter } from './media_writer.js';
@@ -25,6 +27,7 @@ const STALL_TIMEOUT = 4;
 const RECOVERY_DURATION = 2;
 // Audio that is further behind the segment's end is replaced by silence, and delays nothing.
 const MAX_AUDIO_LAG = 1.5;
+const MAX_PLAUSIBLE_DELAY = 120;
 const MAX_RECENT_SEGMENT_COUNT = 256;
 
 function readClock() {
@@ -41,19 +44,22 @@ export class LivePlayer {
   #clock = new PresentationClock();
   #audioSelector = new AudioSelector(this.#timeline);
   #rateController = new RateController();
+  #captionDecoder = new CaptionDecoder((caption) => this.captionTracks.addCaption(caption));
+  captionTracks;
   /** @type {MediaWriter | null} */
   #writer = null;
   // poster: the element shows an old picture, because the live one has not arrived. ready: it starts when its picture is due.
   /** @type {'poster' | 'ready' | 'started'} */
   #phase = 'ready';
   #hasUserPaused = false;
+  #appliedRate = 1;
   #position = 0; // The latest of the element.
   #progressTime = -Infinity;
   #stallTime = Infinity;
   #failure = { count: 0, position: -Infinity };
   #undecodableKeyframeCount = 0;
-  /** @type {number[]} */
-  #recentNumbers = [];
+  /** @type {string[]} */
+  #recentKeys = [];
   /** @type {Partial<Segment>} */
   #latestSegment = {};
   isReplaying = false;
@@ -61,12 +67,13 @@ export class LivePlayer {
   /**
    * `lastFrame` is a canvas that covers `video` while that has no picture. `handleCue` gets each SCTE-35 cue as it is played.
    * @param {HTMLVideoElement} video
-   * @param {{lastFrame: HTMLCanvasElement, handleCue?: (cue: TimedCue) => void}} options
+   * @param {{lastFrame: HTMLCanvasElement, handleCue?: (cue: TimedCue, programTimeMs: number | null) => void}} options
    */
   constructor(video, { lastFrame, handleCue = () => {} }) {
     this.#video = video;
     this.#lastFrame = lastFrame;
     this.#handleCue = handleCue;
+    this.captionTracks = new CaptionTracks(video);
     this.#listeners.addListener(video, 'loadeddata', () => (lastFrame.hidden ||= video.videoWidth > 0));
     this.#listeners.addListener(video, 'error', () => video.error && this.#handleError(video.error.message));
     for (const type of ['pause', 'play']) this.#listeners.addListener(video, type, () => (this.#hasUserPaused = this.isPaused && !video.error));
@@ -81,6 +88,7 @@ export class LivePlayer {
     clearInterval(this.#intervalId);
     this.#listeners.removeListeners();
     this.#destroyWriter();
+    this.captionTracks.removeCaptions(Infinity);
     this.#lastFrame.hidden ||= !keepsPicture;
   }
 
@@ -105,9 +113,11 @@ export class LivePlayer {
     return { hasSegment: number !== undefined, video_codec, unplayable_video, ...this.#audioSelector.describeAudio(this.#position) };
   }
 
-  // From the publisher's input to the screen. For segments without presentation times, from the end of the latest.
+  // From the publisher's input to the screen. Without presentation times, it rests on the device's clock or is unknown.
   get delay() {
-    return this.#clock.delay ? this.#clock.delay + this.#livePosition - this.#position : this.#timeline.end - this.#position;
+    if (this.#clock.delay) return this.#clock.delay + this.#livePosition - this.#position;
+    const delay = (Date.now() - this.programTimeMs) / 1000;
+    return delay > this.#timeline.end - this.#position && delay < MAX_PLAUSIBLE_DELAY ? delay : null;
   }
 
   get timeBehindLive() {
@@ -124,10 +134,8 @@ export class LivePlayer {
     return this.#timeline.end - this.#livePosition;
   }
 
-  // When the present picture reached the publisher, in milliseconds of Unix time.
   get programTimeMs() {
-    const segment = this.#timeline.findSegment(this.#position);
-    return segment?.programTimeMs === undefined ? undefined : Math.round(segment.programTimeMs + 1000 * (this.#position - segment.time));
+    return this.#timeline.findProgramTimeMs(this.#position);
   }
 
   get audioTracks() {
@@ -147,6 +155,12 @@ export class LivePlayer {
     if (this.#timeline.end > 0) this.#seekTo(Math.min(this.#livePosition, this.#timeline.end) - duration);
   }
 
+  // Playback then continues at this position, and not live.
+  pausePlayback() {
+    this.isReplaying = this.#phase === 'started';
+    this.#video.pause();
+  }
+
   /**
    * For segments without presentation times: moves the live position forward.
    * @param {number} duration Of the media that is left after it.
@@ -160,8 +174,9 @@ export class LivePlayer {
    * @param {Segment} segment
    */
   appendSegment(segment) {
-    if (this.#recentNumbers.includes(segment.number)) return; // Its source has reconnected.
-    this.#recentNumbers = [...this.#recentNumbers.slice(-MAX_RECENT_SEGMENT_COUNT), segment.number];
+    const key = `${segment.number} ${segment.program_time_ms}`;
+    if (this.#recentKeys.includes(key)) return; // Its source has reconnected.
+    this.#recentKeys = [...this.#recentKeys.slice(-MAX_RECENT_SEGMENT_COUNT), key];
     const timeline = this.#timeline;
     const previousEnd = timeline.playableEnd;
     const followsEnd = timeline.hasEnded;
@@ -171,6 +186,9 @@ export class LivePlayer {
       if (segment.video_frames.length > 0) this.#undecodableKeyframeCount = 0;
       else if (segment.starts_with_keyframe && segment.video_codec) ++this.#undecodableKeyframeCount;
       this.#updateClock(segment, placement, previousEnd);
+      if (placement.isBreak) this.#captionDecoder.resetState();
+      this.#captionDecoder.readFrames(placement.videoFrames);
+      this.captionTracks.removeCaptions(timeline.start);
       if (followsEnd && this.#video.ended) this.#destroyWriter();
     }
     this.#controlPlayback();
@@ -223,7 +241,8 @@ export class LivePlayer {
     this.isReplaying = position < livePosition - MAX_LATENESS;
     this.#position = Math.max(this.#timeline.start, this.isReplaying ? position : livePosition);
     this.#stallTime = Infinity;
-    this.#rateController.resetErrors();
+    this.#rateController.resetRate();
+    this.#applyRate();
     if (this.#writer && this.#hasRightTracks()) this.#writer.seekTo(this.#position);
     else this.#startWriter();
   }
@@ -284,7 +303,7 @@ export class LivePlayer {
     this.#stallTime = Infinity;
     if (this.#position > this.#failure.position + RECOVERY_DURATION) this.#failure.count = 0;
     const { cues } = this.#timeline;
-    for (const cue of cues.slice(findLaterIndex(cues, previousPosition), findLaterIndex(cues, this.#position))) this.#handleCue(cue);
+    for (const cue of cues.slice(findLaterIndex(cues, previousPosition), findLaterIndex(cues, this.#position))) this.#handleCue(cue, this.#timeline.findProgramTimeMs(cue.time));
   }
 
   // At the start, and after a failure. A second failure at one position shows that the media there is damaged.
@@ -320,7 +339,6 @@ export class LivePlayer {
 
   #followLivePosition() {
     const timeline = this.#timeline;
-    const video = this.#video;
     const now = readClock();
     const lateness = Math.min(this.#livePosition, timeline.end) - this.#position;
     if (lateness < MAX_LATENESS && !this.#writer.isSeeking) this.isReplaying = false;
@@ -329,15 +347,21 @@ export class LivePlayer {
     if (isBehind) return this.#seekTo(this.isReplaying ? timeline.start : Infinity);
     if (!this.#hasRightTracks()) return this.#startWriter();
 
-    if (!this.isReplaying && this.#progressTime > now - 0.1) this.#rateController.recordError(this.#livePosition - this.#position);
+    if (this.isReplaying) this.#rateController.resetRate();
+    else if (this.#progressTime > now - 0.1) this.#rateController.recordError(this.#livePosition - this.#position, this.#clock.rate);
     else this.#rateController.resetErrors();
-    // A fan may change the speed of a replay.
-    if (video.playbackRate !== this.#rateController.rate && !this.isReplaying) video.playbackRate = this.#rateController.rate;
+    this.#applyRate();
 
     const lacksMedia = timeline.playableEnd < this.#position + 1 || document.hidden; // Browsers suspend silent video there.
     this.#stallTime = lacksMedia ? Infinity : Math.min(this.#stallTime, now);
     if (now - this.#stallTime > STALL_TIMEOUT) this.#handleError(`playback did not advance for ${STALL_TIMEOUT} s`);
     else if (now - this.#stallTime > 0.2 && !this.#writer.isSeeking) this.#jumpOverHole();
+  }
+
+  // A fan may change the speed of a replay.
+  #applyRate() {
+    const { rate } = this.#rateController;
+    if (rate !== (this.isReplaying ? this.#appliedRate : this.#video.playbackRate)) this.#video.playbackRate = this.#appliedRate = rate;
   }
 
   // Pictures can be missing before a keyframe.

@@ -91,6 +91,15 @@ export class MediaTimeline {
     return findItem(this.#segments, position);
   }
 
+  /**
+   * Returns when the media at `position` reached the publisher, in milliseconds of Unix time, if that is known.
+   * @param {number} position
+   */
+  findProgramTimeMs(position) {
+    const segment = this.findSegment(position);
+    return segment?.programTimeMs === undefined ? null : Math.round(segment.programTimeMs + 1000 * (position - segment.time));
+  }
+
   /** @param {number} position */
   findKeyframe(position) {
     return findItem(this.keyframes, position);
@@ -107,7 +116,7 @@ export class MediaTimeline {
     const isBreak = this.#offset === undefined;
     if (isBreak && segment.start_time === null) return undefined;
     if (isBreak) this.#startPeriod(segment);
-    this.#appendVideo(segment.video_frames);
+    const videoFrames = this.#appendVideo(segment.video_frames);
     const tracks = segment.audio_tracks.map((track) => this.#appendAudio(track));
     if (segment.start_time === null) return undefined;
 
@@ -118,7 +127,7 @@ export class MediaTimeline {
     this.#segments.push({ time, size, tracks, programTimeMs });
     for (const cue of segment.cues) this.#appendCue({ ...cue, time: cue.time === null ? time : Math.max(time, cue.time + this.#offset) });
     this.#evictMedia();
-    return { start, isBreak };
+    return { start, isBreak, videoFrames };
   }
 
   /** @param {number | null} startTime */
@@ -141,10 +150,14 @@ export class MediaTimeline {
     this.cues = this.cues.filter((cue) => cue.time <= end);
   }
 
-  /** @param {Frame[]} frames */
-  #appendVideo(frames) {
-    for (const frame of this.#offset === undefined ? [] : frames) {
-      if (this.#requiresKeyframe && !frame.is_keyframe) continue;
+  /**
+   * Returns the frames that can be decoded.
+   * @param {Frame[]} newFrames
+   */
+  #appendVideo(newFrames) {
+    const startIndex = this.#requiresKeyframe ? newFrames.findIndex((frame) => frame.is_keyframe) : 0;
+    const frames = this.#offset === undefined || startIndex < 0 ? [] : newFrames.slice(startIndex);
+    for (const frame of frames) {
       const previous = this.#lastVideoFrame;
       frame.time += this.#offset;
       frame.decode_time += this.#offset;
@@ -156,6 +169,7 @@ export class MediaTimeline {
       this.#requiresKeyframe = false;
       this.videoEnd = Math.max(this.videoEnd, frame.time + frame.duration);
     }
+    return frames;
   }
 
   /**

@@ -13,7 +13,7 @@ const REMOVAL_INTERVAL = 2;
 // When the element has less audio than the first, silence fills it up to the second.
 const MIN_AUDIO_DURATION = 0.1;
 const FILLED_AUDIO_DURATION = 0.5;
-// An audio decoder needs the frames before the first one that is heard.
+// An audio decoder needs the frames before the first one that is heard. WebKit also needs them from the video's keyframe.
 const AUDIO_PREROLL = 0.1;
 const MAX_UNSHOWN_FRAME_COUNT = 12;
 
@@ -87,7 +87,7 @@ export class MediaWriter {
     // Rounding must not select the picture before a keyframe.
     this.#pendingPosition = this.#removalTime = Math.max(position, (keyframe?.time ?? 0) + 0.001);
     this.#videoReader = keyframe && new VideoReader(keyframe);
-    const audioTime = Math.max(0, this.#pendingPosition - AUDIO_PREROLL);
+    const audioTime = Math.max(0, Math.min(this.#pendingPosition - AUDIO_PREROLL, keyframe?.time ?? Infinity));
     this.#audioReader = this.tracks.hasAudio ? new AudioReader(this.#timeline, this.#audioSelector, audioTime) : null;
     this.#isClearing = Object.keys(this.#buffers).length > 0;
     for (const buffer of Object.values(this.#buffers)) buffer.removeSamples(Infinity);

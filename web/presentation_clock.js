@@ -4,8 +4,10 @@
 const INGEST_WINDOW = 8;
 const ARRIVAL_WINDOW = 3;
 const LAG_WINDOW = 30;
-// For the way from the encoder to the publisher, for reordered pictures and for the display.
-const PRESENTATION_LEAD = 0.15;
+// The share of the live delay that is left for the way from the encoder, for reordered pictures and for the display.
+const LEAD_SHARE = 0.04;
+// An automatic live delay shrinks by this much each second. Any other change is a step.
+const DELAY_SLOPE = 0.02;
 // From a segment's arrival until the element can play it, with the jitter of both.
 const APPEND_DURATION = 0.15;
 // A viewer releases each segment at least this long before its presentation time.
@@ -17,10 +19,11 @@ export function computeMedian(values) {
 }
 
 export class PresentationClock {
-  /** @type {{arrivalTime: number, ingestOffset: number, age: number, lag: number}[]} */
+  /** @type {{arrivalTime: number, ingestOffset: number, liveDelay: number, age: number, lag: number}[]} */
   #samples = [];
   #offset = Infinity; // From a position to the time at which it is live.
   delay = 0; // From the ingest until then.
+  rate = 1; // At which the live position advances.
 
   /** @param {number} now */
   getLivePosition(now) {
@@ -45,12 +48,15 @@ export class PresentationClock {
     const ingestTime = presentationTime - liveDelay;
     if (isBreak) for (const sample of this.#samples) sample.ingestOffset = NaN;
     const age = isPreroll ? 0 : Math.min(now - ingestTime, liveDelay - MIN_RELEASE_LEAD);
-    this.#samples.push({ arrivalTime: now, ingestOffset: ingestTime - start, age, lag });
+    this.#samples.push({ arrivalTime: now, ingestOffset: ingestTime - start, liveDelay, age, lag });
     /** @param {number} duration */
     const listSamples = (duration) => this.#samples.filter(({ arrivalTime }) => now - arrivalTime <= duration);
     this.#samples = listSamples(LAG_WINDOW);
+    const [oldest] = listSamples(ARRIVAL_WINDOW);
+    const slope = (oldest.liveDelay - liveDelay) / (now - oldest.arrivalTime);
+    this.rate = slope > DELAY_SLOPE / 2 && slope < 2 * DELAY_SLOPE ? 1 + DELAY_SLOPE * (1 - LEAD_SHARE) : 1;
     // The second applies if segments arrive only just before their presentation time, as those of `watch` do.
-    this.delay = Math.max(liveDelay - PRESENTATION_LEAD, APPEND_DURATION +
+    this.delay = Math.max(liveDelay * (1 - LEAD_SHARE), APPEND_DURATION +
       Math.min(...listSamples(ARRIVAL_WINDOW).map((sample) => sample.age)) + Math.max(...this.#samples.map((sample) => sample.lag)));
     this.#offset = this.delay + computeMedian(listSamples(INGEST_WINDOW).map((sample) => sample.ingestOffset).filter(Number.isFinite));
   }

@@ -76,6 +76,14 @@ interface TimelineSegment {
   programTimeMs?: number;
 }
 
+interface Caption {
+  channel: string;
+  startTime: number;
+  endTime: number;
+  text: string;
+  isAtTop: boolean;
+}
+
 interface AudioPreference {
   id?: number;
   language?: string;
@@ -110,6 +118,7 @@ interface SegmentStatistics {
 interface Statistics {
   state: string;
   error?: string;
+  token_expiry_s?: number;
   suggested_live_delay_ms?: number;
   played_count?: number;
   skipped_count?: number;

@@ -1,4 +1,4 @@
-// The embedding API. docs/browser.md describes it.
+// The embedding API. docs/embedding.md and ../package/braidcast.d.ts describe it.
 
 import { listSupportedCodecs } from './codecs.js';
 import { GapAccumulator } from './gap_accumulator.js';
@@ -10,6 +10,11 @@ import { describePlayback, describeStreamState, findAccessDenial } from './playb
 import { describePolicyViolation } from './policy_violation.js';
 import { parseRecord } from './segment_record.js';
 import { SourceSelector } from './source_selector.js';
+import { TokenRenewer } from './token_renewer.js';
+
+/** @typedef {import('../package/braidcast').PlayerApi} PlayerApi */
+/** @typedef {import('../package/braidcast').PlayerStatus} PlayerStatus */
+/** @typedef {import('../package/braidcast').PlayerTracks} PlayerTracks */
 
 const STATUS_INTERVAL_MS = 200;
 // What a request that the page's policy has blocked looks like.
@@ -21,7 +26,7 @@ const MAX_LATENESS_MS = 300;
 
 // Streaming compilation would depend on the web server's media type for this file.
 async function compileModule() {
-  const response = await fetch(new URL('viewer.wasm', import.meta.url));
+  const response = await fetch(new URL('./viewer.wasm', import.meta.url));
   if (!response.ok) throw new Error(`viewer.wasm has HTTP status ${response.status}`);
   return WebAssembly.compile(await response.arrayBuffer());
 }
@@ -43,6 +48,7 @@ function describeError(message) {
   return denial ? describeStreamState(denial) : { label: 'Disconnected', message: `The player has stopped: ${message}.` };
 }
 
+/** @implements {PlayerApi} */
 export class BraidcastPlayer extends EventTarget {
   #video;
   #lastFrame;
@@ -66,21 +72,33 @@ export class BraidcastPlayer extends EventTarget {
   #statusTimer;
   #outageMonitor;
   #listeners = new ListenerSet();
+  #tokenRenewer;
+  #hasTokenExpired = false;
+  /** @type {AudioPreference} */
+  #audioPreference;
+  /** @type {string | null} */
+  #captionChannel = null;
+  #reportedTracks = '';
+  /** @type {StreamEntry[]} */
+  streams = [];
   /** @type {string | undefined} */
   #policyViolation; // The first since the picture last moved.
 
   /**
-   * `config` is the output of `braidcast page-config`, and `configUrl` where to read it again during an outage.
-   * Without a `stream`, it plays the default stream, or else the token's first live one. `lastFrame` is an optional
-   * canvas that covers `video`. The `transport` 'websocket' turns WebTransport off. `omitsDigests` saves the CPU time for
-   * the `sha256` of `played` events.
    * @param {HTMLVideoElement} video
-   * @param {{token: string, config: PageConfig, stream?: string, transport?: string, omitsDigests?: boolean,
-   *   configUrl?: string, lastFrame?: HTMLCanvasElement}} options
+   * @param {import('../package/braidcast').PlayerOptions} options
    */
-  constructor(video, { token, config, stream, transport, omitsDigests = false, configUrl, lastFrame = document.createElement('canvas') }) {
+  constructor(video, { token, config, stream, transport, omitsDigests = false, configUrl, fetchToken, audioLanguage,
+                       lastFrame = document.createElement('canvas') }) {
     super();
     if (config?.version !== 1) throw new Error(`config.version is ${config?.version}; expected 1, from "braidcast page-config"`);
+    if (video?.localName !== 'video') throw new TypeError(`video is ${video}; expected a video element`);
+    if (typeof token !== 'string') throw new TypeError(`token has the type ${typeof token}; expected string`);
+    this.#audioPreference = { language: audioLanguage };
+    this.#tokenRenewer = fetchToken && new TokenRenewer(fetchToken, {
+      handleToken: (nextToken) => this.#listeners.isRemoved || this.renewToken(nextToken),
+      handleError: (error) => this.#dispatchDetail('renewal', { error }),
+    });
     this.#statusTimer = setInterval(() => this.#reportStatus(), STATUS_INTERVAL_MS);
     this.#video = video;
     this.#lastFrame = lastFrame;
@@ -107,17 +125,53 @@ export class BraidcastPlayer extends EventTarget {
     clearInterval(this.#statusTimer);
     this.#listeners.removeListeners();
     this.#stopViewer();
-    this.#detachSource();
+    this.#detachSource(false);
   }
 
-  /**
-   * Plays another stream of the token, on the present sessions and in the same element.
-   * @param {string} name Empty for the default stream.
-   */
+  get token() {
+    return this.#options.token;
+  }
+
+  /** @returns {PlayerTracks} */
+  get tracks() {
+    return { audio: this.#livePlayer?.audioTracks ?? [], captions: this.#livePlayer?.captionTracks.listTracks() ?? [] };
+  }
+
+  /** @param {number} id */
+  selectAudioTrack(id) {
+    const { audio } = this.tracks;
+    const track = audio.find((each) => each.id === id);
+    if (!track) throw new RangeError(`id is ${id}; expected one of [${audio.map((each) => each.id).join(', ')}]`);
+    this.#livePlayer.setAudioPreference(this.#audioPreference = { id, language: track.language });
+  }
+
+  /** @param {string | null} id */
+  selectCaptionTrack(id) {
+    if (id !== null && !/^CC[1-4]$/.test(id)) throw new RangeError(`id is ${id}; expected CC1 to CC4, or null`);
+    this.#captionChannel = id;
+    this.#livePlayer?.captionTracks.selectChannel(id);
+  }
+
+  /** @param {number} durationS */
+  seekBehindLive(durationS) {
+    if (!(durationS >= 0)) throw new RangeError(`durationS is ${durationS}; expected a number from 0`);
+    this.#livePlayer?.seekBehindLive(durationS);
+  }
+
+  returnToLive() {
+    if (this.#livePlayer?.isReplaying || this.#video.paused) this.seekBehindLive(0);
+    if (this.#video.paused && this.#video.readyState > 0) this.#video.play().catch(() => {});
+  }
+
+  pausePlayback() {
+    this.#livePlayer?.pausePlayback();
+  }
+
+  /** @param {string} name */
   switchStream(name) {
     if (name === this.#options.stream) return;
     this.#options.stream = name;
-    this.#detachSource();
+    this.#detachSource(false);
     this.#hasPlayed = false;
     this.#playedCountSinceDrop = Infinity;
     this.#gaps = new GapAccumulator();
@@ -127,19 +181,18 @@ export class BraidcastPlayer extends EventTarget {
     this.#attachSource();
   }
 
-  /**
-   * Continues with another token of the same keys. A `renewal` event gives the result.
-   * @param {string} token
-   */
+  /** @param {string} token */
   renewToken(token) {
     if (this.#postCommand('renewToken', token)) return;
     this.#applyToken(token);
     if (this.#status.state === 'failed') this.#startViewer();
     this.#attachSource();
+    this.#dispatchDetail('renewal', { error: '' });
   }
 
   /** @param {string} token */
   #applyToken(token) {
+    this.#hasTokenExpired = false;
     this.#options.token = token;
     this.#fallback?.setToken(token);
   }
@@ -163,7 +216,7 @@ export class BraidcastPlayer extends EventTarget {
   }
 
   async #startViewer() {
-    const worker = this.#worker = new Worker(new URL('worker.js', import.meta.url));
+    const worker = this.#worker = new Worker(new URL('./worker.js', import.meta.url));
     worker.onmessage = ({ data }) => this.#handleEvent(data);
     worker.onerror = ({ message }) => this.#handleError(message ?? 'worker.js did not load');
     this.#status = { state: 'connecting', senders: [] };
@@ -219,7 +272,7 @@ export class BraidcastPlayer extends EventTarget {
         this.#sourceSelector.recordSkip();
         break;
       case 'streams':
-        this.#selectFirstStream(detail.streams);
+        this.#selectFirstStream(this.streams = detail.streams);
     }
     if (!this.#fallback || !STREAM_EVENT_TYPES.includes(type)) this.#dispatchDetail(type, detail);
   }
@@ -268,7 +321,8 @@ export class BraidcastPlayer extends EventTarget {
       this.#attachSource();
       return this.#dispatchDetail('log', { message });
     }
-    this.#detachSource();
+    this.#detachSource(false);
+    this.#hasTokenExpired = findAccessDenial(message) === 'expired_token';
     this.#sourceSelector = new SourceSelector(performance.now());
     if (this.#hasPlayed) this.#gaps.addGap(0, Infinity); // For a viewer that a new token starts.
     this.#status = { state: 'failed', senders: [] };
@@ -287,8 +341,30 @@ export class BraidcastPlayer extends EventTarget {
   #reportStatus() {
     this.#sourceSelector.updateStatus(performance.now(), this.#status, this.#options.hls_url && !this.#livePlayer?.isPaused);
     this.#attachSource();
-    const status = this.#fallback ? { state: 'hls', transport: 'hls', senders: /** @type {SenderStatistics[]} */ ([]) } : this.#status;
-    this.#dispatchDetail('status', { ...status, stream: this.#options.stream ?? '', notice: '', ...this.#describeStatus() });
+    const { token_expiry_s: expiryTimeS, ...viewerStatus } = this.#status;
+    const status = this.#fallback ? { state: 'hls', transport: 'hls', senders: /** @type {SenderStatistics[]} */ ([]) } : viewerStatus;
+    const player = this.#livePlayer;
+    this.#dispatchDetail('status', {
+      ...status,
+      stream: this.#options.stream ?? '',
+      notice: '',
+      ...this.#describeStatus(),
+      delay_s: player?.delay ?? null,
+      is_replaying: player?.isReplaying ?? false,
+      behind_live_s: player?.timeBehindLive ?? 0,
+      replay_duration_s: player?.replayDuration ?? 0,
+    });
+    const tracksText = JSON.stringify(this.tracks);
+    if (tracksText !== this.#reportedTracks) this.#dispatchDetail('tracks', this.tracks);
+    this.#reportedTracks = tracksText;
+    const programTimeMs = player?.isPlaying ? player.programTimeMs : null;
+    if (programTimeMs !== null) this.#dispatchDetail('programtime', { program_time_ms: programTimeMs, position_s: this.#video.currentTime });
+    this.#tokenRenewer?.checkToken(performance.now(), {
+      // The device's clock may be wrong.
+      unixTimeMs: programTimeMs === null ? Date.now() : programTimeMs + 1000 * (player.delay ?? 0),
+      expiryTimeMs: 1000 * expiryTimeS,
+      hasExpired: this.#hasTokenExpired || Boolean(this.#fallback?.hasTokenExpired),
+    });
   }
 
   /** @returns {PlaybackDescription} */
@@ -316,11 +392,17 @@ export class BraidcastPlayer extends EventTarget {
   }
 
   #startLivePlayer() {
-    this.#livePlayer = new LivePlayer(this.#video, { lastFrame: this.#lastFrame });
+    this.#livePlayer = new LivePlayer(this.#video, {
+      lastFrame: this.#lastFrame,
+      handleCue: ({ time, ...cue }, programTimeMs) => this.#dispatchDetail('scte35', { ...cue, position_s: time, program_time_ms: programTimeMs }),
+    });
+    this.#livePlayer.setAudioPreference(this.#audioPreference);
+    this.#livePlayer.captionTracks.selectChannel(this.#captionChannel);
   }
 
-  #detachSource() {
-    this.#livePlayer?.destroy();
+  /** @param {boolean} keepsPicture Until the next source has one. */
+  #detachSource(keepsPicture = true) {
+    this.#livePlayer?.destroy(keepsPicture);
     this.#fallback?.destroy();
     this.#livePlayer = this.#fallback = null;
   }

@@ -59,6 +59,10 @@ export class HlsFallback {
     this.#access.setToken(token);
   }
 
+  get hasTokenExpired() {
+    return this.#state === 'expired_token';
+  }
+
   get motionState() {
     if (this.#player.isPlaying) return 'playing';
     return this.#player.isPaused ? 'paused' : 'stalled';

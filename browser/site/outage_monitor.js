@@ -2,6 +2,8 @@
 
 import { makeTimeoutSignal } from './timeout_signal.js';
 
+// A bundler would look for a literal name among the package's files.
+const CONFIG_NAME = 'braidcast.json';
 const CHECK_INTERVAL_MS = 3000;
 const CHECK_TIMEOUT_MS = 5000;
 
@@ -45,7 +47,7 @@ export class OutageMonitor {
     this.#configUrl = configUrl;
     this.#handleConfig = handleConfig;
     if (configUrl) return;
-    const defaultUrl = new URL('braidcast.json', import.meta.url);
+    const defaultUrl = new URL(CONFIG_NAME, import.meta.url);
     fetchConfig(defaultUrl).then((fetched) => this.#hasChanged(fetched) || (this.#configUrl = defaultUrl), () => {});
   }
 

@@ -1,28 +1,54 @@
 import { renderFullscreenMessage } from './fullscreen_message.js';
+import { PlayerControls, setText } from './player_controls.js';
 import { StreamMenu } from './stream_menu.js';
+import { makeTimeoutSignal } from './timeout_signal.js';
 
 const RETRY_DELAY_MS = 3000;
+const RENEWAL_TIMEOUT_MS = 10_000;
 
 const video = document.querySelector('video');
-const unmuteButton = document.getElementById('unmute');
 
-/** @param {PlaybackDescription & {state?: string}} status */
-function renderStatus({ state, label, message, notice }) {
-  for (const [id, text] of Object.entries({ state: label, message, notice })) {
-    const element = document.getElementById(id);
-    if (element.textContent !== text) element.textContent = text; // Screen readers announce each assignment.
-  }
+/** @param {PlaybackDescription} status */
+function renderStatus({ label, message, notice }) {
+  for (const [id, text] of Object.entries({ state: label, message, notice })) setText(document.getElementById(id), text);
   document.getElementById('state').dataset.state = label;
   renderFullscreenMessage(video, { label, message });
-  // Once shown they stay, since the element would lose the focus without them.
-  video.controls ||= video.readyState >= HTMLMediaElement.HAVE_METADATA || state === 'hls';
-  unmuteButton.hidden = label !== 'Live' || notice.startsWith('No sound');
+}
+
+// Browsers send the fragment to no server, not even in a Referer header.
+function readLinkToken() {
+  return new URLSearchParams(`token=${location.hash.slice(1)}`).get('token');
 }
 
 async function fetchConfig() {
   const response = await fetch('braidcast.json', { cache: 'no-cache' });
   if (!response.ok) throw new Error(`braidcast.json has HTTP status ${response.status}`);
   return response.json();
+}
+
+/** @param {string} url */
+async function fetchNextToken(url) {
+  const response = await fetch(url, { method: 'POST', body: readLinkToken(), signal: makeTimeoutSignal(RENEWAL_TIMEOUT_MS) });
+  if (!response.ok) throw new Error(`the renewal address has HTTP status ${response.status}`);
+  return (await response.text()).trim();
+}
+
+/**
+ * Keeps the address on the token in use, so that a reload continues. A new link in this tab renews the ticket.
+ * @param {import('./braidcast.js').BraidcastPlayer} player
+ */
+function followLink(player) {
+  let isNewLink = false;
+  addEventListener('hashchange', () => {
+    isNewLink = true;
+    player.renewToken(readLinkToken());
+  });
+  player.addEventListener('renewal', (event) => {
+    // The link may be for other keys or streams.
+    if (!(/** @type {CustomEvent} */ (event).detail.error)) history.replaceState(null, '', `#${player.token}`);
+    else if (isNewLink) location.reload();
+    isNewLink = false;
+  });
 }
 
 async function startPlayer() {
@@ -32,16 +58,17 @@ async function startPlayer() {
     setTimeout(() => location.reload(), RETRY_DELAY_MS);
     throw new Error('its scripts did not load');
   }
-  // Browsers send the fragment to no server, not even in a Referer header.
   const player = new playerModule.BraidcastPlayer(video, {
-    token: new URLSearchParams(`token=${location.hash.slice(1)}`).get('token'),
+    token: readLinkToken(),
+    fetchToken: config.renewal_url ? () => fetchNextToken(config.renewal_url) : undefined,
     stream: new URLSearchParams(location.search).get('stream') ?? undefined,
-    transport: new URLSearchParams(location.search).get('transport'),
+    transport: new URLSearchParams(location.search).get('transport') === 'websocket' ? 'websocket' : undefined,
     omitsDigests: true,
     config,
     configUrl: 'braidcast.json',
-    lastFrame: document.querySelector('#last-frame'),
+    lastFrame: document.querySelector('canvas'),
   });
+  const controls = new PlayerControls(video, player);
   const menu = new StreamMenu(document.getElementById('streams'), (name) => {
     const url = new URL(location.href);
     url.searchParams.set('stream', name);
@@ -53,9 +80,14 @@ async function startPlayer() {
    * @param {(detail: any) => void} listener
    */
   const addListener = (type, listener) => player.addEventListener(type, (event) => listener(/** @type {CustomEvent} */ (event).detail));
-  addListener('status', renderStatus);
-  addListener('status', ({ stream }) => menu.markSelection(stream));
+  addListener('status', (status) => {
+    renderStatus(status);
+    controls.renderStatus(status);
+    menu.markSelection(status.stream);
+  });
+  addListener('tracks', (tracks) => controls.renderTracks(tracks));
   addListener('streams', ({ streams }) => menu.renderStreams(streams));
+  followLink(player);
 }
 
 function startPlayerWithRetries() {
@@ -66,7 +98,4 @@ function startPlayerWithRetries() {
 }
 
 document.getElementById('load-failure').remove();
-unmuteButton.addEventListener('click', () => (video.muted = false));
-video.addEventListener('volumechange', () => video.muted || unmuteButton.remove());
-addEventListener('hashchange', () => location.reload());
 startPlayerWithRetries();

@@ -10,7 +10,7 @@ export function describePolicyViolation({ disposition, effectiveDirective, block
   const urls = [config.hls_url, ...config.websocket_urls ?? [], ...config.seeders.map((address) => `https://${address}`)];
   /** @param {string} url */
   const getOrigin = (url) => new URL(url, location.href).origin;
-  const isPlayerResource = blockedURI === 'wasm-eval' || blockedURI.endsWith('/worker.js') ||
+  const isPlayerResource = blockedURI === 'wasm-eval' || /\/worker(-[\w-]+)?\.js$/.test(blockedURI) ||
     (effectiveDirective === 'media-src' && blockedURI.startsWith('blob')) ||
     (effectiveDirective === 'connect-src' && urls.some((url) => url && getOrigin(url) === getOrigin(blockedURI)));
   if (disposition !== 'enforce' || !isPlayerResource) return undefined;

@@ -10,6 +10,7 @@ struct PageConfig {
   std::vector<Endpoint> seeders;
   std::vector<WebSocketUrl> websocket_urls;
   std::string hls_url;  // Empty for no fallback.
+  std::string renewal_url;
   int live_delay_ms = 4000;
 };
 

@@ -56,6 +56,7 @@ std::string format_page_config(const PageConfig& config, const SeederKey& key) {
   }
   nlohmann::ordered_json root{{"version", 1}, {"live_delay_ms", config.live_delay_ms}, {"hls_url", config.hls_url}};
   if (config.live_delay_ms == kAutomaticLiveDelayMs) root["live_delay_ms"] = "auto";
+  if (!config.renewal_url.empty()) root["renewal_url"] = config.renewal_url;
   for (const Endpoint& seeder : config.seeders) root["seeders"].push_back(format_endpoint(seeder));
   for (const WebSocketUrl& url : config.websocket_urls) root["websocket_urls"].push_back(format_websocket_url(url));
   root["certificates"] = {
@@ -72,6 +73,8 @@ CommandRunner configure_page_config_command(CLI::App& parser) {
                           "Bootstrap seeders for fans without UDP or WebTransport")
       ->type_name("wss://NAME:PORT,...");
   parser.add_option("--hls-url", options->config.hls_url, "Playlist for fans who can use neither transport")
+      ->type_name("URL");
+  parser.add_option("--renewal-url", options->config.renewal_url, "Where the page posts a token to get its successor")
       ->type_name("URL");
   add_live_delay_option(parser, options->config.live_delay_ms);
   parser.footer(

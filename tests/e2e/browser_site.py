@@ -1,4 +1,4 @@
-"""Serves the browser viewer's files, and opens them in Chromium or Firefox."""
+"""Serves the browser viewer's files, and opens them in Chromium, Firefox or WebKitGTK."""
 import functools
 import http.server
 import json
@@ -95,6 +95,11 @@ class Site(http.server.ThreadingHTTPServer):
         if kind == "chromium":
             flags = [*CHROMIUM_FLAGS, f"user-data-dir={profile_directory}", *["no-sandbox"] * (os.geteuid() == 0)]
             command = ["chromium", *(f"--{flag}" for flag in flags), url]
+        elif kind == "webkit":
+            # Without a sound device, its GStreamer unmutes the element, so a stricter policy would pause that.
+            [executable] = Path("/usr/lib").glob("*/webkit2gtk-4.1/MiniBrowser")
+            command = ["env", f"HOME={profile_directory}", "WEBKIT_DISABLE_COMPOSITING_MODE=1", "xvfb-run", "-a",
+                       executable, "--features=+ManagedMediaSource", "--autoplay-policy=allow", url]
         else:
             (profile_directory / "user.js").write_text("".join(
                 f'user_pref("{name}", {json.dumps(value)});\n' for name, value in FIREFOX_PREFERENCES.items()))
@@ -103,13 +108,14 @@ class Site(http.server.ThreadingHTTPServer):
         return browser
 
 
-def start_seeders_behind_link(deployment, count, *arguments, loss=0, rtt_ms=30, downlink_mbps=50):
+def start_seeders_behind_link(deployment, count, *arguments, loss=0, rtt_ms=30, downlink_mbps=50, has_peers=False):
     """Each seeder's `public_address` leads through the home link `deployment.link`, which affects only browsers."""
     port_pairs = [(allocate_port(), allocate_port()) for _ in range(count)]
     deployment.link = deployment.start_process("link", [
         sys.executable, Path(__file__).with_name("browser_link.py"), loss, rtt_ms, downlink_mbps,
         *(f"{relay_port}:{port}" for relay_port, port in port_pairs)])
     deployment.link.wait_for_log("relaying")
+    arguments += ("--peers", f"127.0.0.1:{port_pairs[0][1]}") * has_peers
     return [start_relayed_seeder(deployment, f"127.0.0.1:{port}", f"127.0.0.1:{relay_port}", *arguments)
             for relay_port, port in port_pairs]
 

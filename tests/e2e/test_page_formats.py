@@ -1,8 +1,14 @@
 """The fan's page plays unusual streams."""
+import itertools
+import json
 import socket
 import subprocess
 import time
 
+import pytest
+
+from broadcast_clip import write_broadcast_clip
+from browser_site import start_websocket_seeder
 from players import start_nginx, start_server_viewer
 from processes import allocate_address, allocate_port, wait_until
 from streams import FFMPEG
@@ -57,3 +63,30 @@ def test_firefox_hls_fallback_plays_through_input_gaps_with_mp3(deployment, site
                 sender.sendto(packet, ("127.0.0.1", port))
     labels = [event["label"] for event in browser.read_events("status")]
     assert labels[labels.index("Live"):].count("Buffering") < 15  # 3 s.
+
+
+@pytest.mark.parametrize("kind, options", [("firefox", {}), ("webkit", {"without_media_source": True})],
+                         ids=["firefox", "webkit_managed_media_source"])
+def test_other_browser_changes_the_commentary_replays_and_returns(deployment, site, kind, options):
+    site.write_websocket_config([start_websocket_seeder(deployment) for _ in range(4)])
+    deployment.start_publisher(write_broadcast_clip(deployment.directory / "clip.ts", 90)).wait_for_events("published")
+    calls = [(20, "selectAudioTrack", 0x102), (20, "selectCaptionTrack", "CC1"), (50, "seekBehindLive", 8),
+             (75, "returnToLive", None)]
+    browser = site.start_browser(kind, calls=json.dumps(calls), **options)
+
+    def list_statuses():
+        return list(itertools.dropwhile(lambda status: status["label"] != "Live", browser.read_events("status")))
+
+    wait_until(lambda: len(list_statuses()) > 110, "22 s of playback", 80)
+    statuses = list_statuses()
+    for start, end, label, delay_s in (35, 49, "Live", 4), (60, 74, "Replay", 12), (95, 110, "Live", 4):
+        assert {status["label"] for status in statuses[start:end]} == {label}
+        assert statuses[end]["position_s"] - statuses[start]["position_s"] == pytest.approx((end - start) / 5, abs=0.6)
+        # WebKit's count starts again at a seek or a change of the rate.
+        frame_counts = [status["frame_count"] for status in statuses[start:end]]
+        assert sum(max(0, later - earlier) for earlier, later in itertools.pairwise(frame_counts)) > 2 * (end - start)
+        assert statuses[end]["delay_s"] == pytest.approx(delay_s, abs=0.8)
+    tracks = browser.read_events("tracks")[-1]
+    assert [track["language"] for track in tracks["audio"] if track["is_selected"]] == ["spa"]
+    assert tracks["captions"] == [{"id": "CC1", "is_selected": True}]
+    assert browser.read_events("scte35") and not browser.read_events("video_error")
