@@ -20,6 +20,11 @@ const CONTROL_INTERVAL_MS = 40;
 const MAX_LATENESS = 1.5;
 // A seek aims this far beyond the live position, which advances meanwhile.
 const SEEK_DURATION = 0.08;
+// A join can download three segments before it has the live position. If the first comes this soon, the link is much faster
+// than the stream. So playback starts with that much media, and catches up.
+const FAST_JOIN_DURATION = 1;
+const JOIN_BUFFER_DURATION = 0.8;
+const MAX_JOIN_LATENESS = 3;
 const PROGRESS_TIMEOUT = 0.7;
 // Without progress although the media is there.
 const STALL_TIMEOUT = 4;
@@ -51,6 +56,8 @@ export class LivePlayer {
   // poster: the element shows an old picture, because the live one has not arrived. ready: it starts when its picture is due.
   /** @type {'poster' | 'ready' | 'started'} */
   #phase = 'ready';
+  #creationTime = readClock();
+  #isJoining = false; // It has started behind the live position, and has not reached that.
   #hasUserPaused = false;
   #appliedRate = 1;
   #position = 0; // The latest of the element.
@@ -98,7 +105,7 @@ export class LivePlayer {
   }
 
   get isPlaying() {
-    const isCurrent = this.isReplaying || this.#livePosition < this.#timeline.end + (this.#timeline.hasEnded ? 0 : MAX_LATENESS);
+    const isCurrent = this.isReplaying || this.#isJoining || this.#livePosition < this.#timeline.end + (this.#timeline.hasEnded ? 0 : MAX_LATENESS);
     return !this.isPaused && isCurrent && readClock() - this.#progressTime < PROGRESS_TIMEOUT;
   }
 
@@ -238,6 +245,7 @@ export class LivePlayer {
   /** @param {number} position */
   #seekTo(position) {
     const livePosition = Math.min(this.#livePosition + SEEK_DURATION, this.#timeline.end);
+    this.#isJoining = false;
     this.isReplaying = position < livePosition - MAX_LATENESS;
     this.#position = Math.max(this.#timeline.start, this.isReplaying ? position : livePosition);
     this.#stallTime = Infinity;
@@ -317,7 +325,12 @@ export class LivePlayer {
     } else if (this.#failure.count > 0 && position > timeline.playableEnd) {
       return;
     }
-    if (this.#phase === 'ready' && position > timeline.playableEnd) {
+    if (this.#latestSegment.isPreroll && readClock() - this.#creationTime < FAST_JOIN_DURATION) {
+      // Short segments take a moment to add up.
+      if (timeline.end < timeline.start + JOIN_BUFFER_DURATION) return;
+      this.#isJoining = position > timeline.end - JOIN_BUFFER_DURATION;
+      position = Math.min(position, timeline.end - JOIN_BUFFER_DURATION);
+    } else if (this.#phase === 'ready' && position > timeline.playableEnd) {
       this.#phase = 'poster';
       position = timeline.findKeyframe(Infinity)?.time ?? timeline.start;
     }
@@ -343,12 +356,14 @@ export class LivePlayer {
     const lateness = Math.min(this.#livePosition, timeline.end) - this.#position;
     if (lateness < MAX_LATENESS && !this.#writer.isSeeking) this.isReplaying = false;
     // A slow decoder must be allowed to complete a seek.
-    const isBehind = this.isReplaying ? this.#position < timeline.start - MAX_LATENESS : lateness > MAX_LATENESS && !this.#writer.isSeeking;
+    const isBehind = this.isReplaying ? this.#position < timeline.start - MAX_LATENESS :
+      lateness > (this.#isJoining ? MAX_JOIN_LATENESS : MAX_LATENESS) && !this.#writer.isSeeking;
     if (isBehind) return this.#seekTo(this.isReplaying ? timeline.start : Infinity);
     if (!this.#hasRightTracks()) return this.#startWriter();
 
-    if (this.isReplaying) this.#rateController.resetRate();
-    else if (this.#progressTime > now - 0.1) this.#rateController.recordError(this.#livePosition - this.#position, this.#clock.rate);
+    this.#isJoining &&= this.#livePosition - this.#position > SEEK_DURATION;
+    if (this.isReplaying || (this.#isJoining && this.#livePosition > timeline.end)) this.#rateController.resetRate();
+    else if (this.#progressTime > now - 0.1) this.#rateController.recordError(this.#livePosition - this.#position, this.#clock.rate, this.#isJoining);
     else this.#rateController.resetErrors();
     this.#applyRate();
 

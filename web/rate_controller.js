@@ -11,13 +11,16 @@ const RELAPSE_SAMPLE_COUNT = 25;
 const MAX_TOLERANCE = 0.36;
 const SETTLED_ERROR = 0.015;
 const RATE_ADJUSTMENT = 0.08; // Browsers keep the pitch, so this is hard to notice.
+// A player that has started further behind than the first catches up within the second.
+const MAX_GENTLE_ERROR = 0.3;
+const CATCH_UP_DURATION = 4;
 
 export class RateController {
   /** @type {number[]} */
   #errors = [];
   #tolerance = MIN_TOLERANCE;
   #settledCount = Infinity; // Of the samples since the latest correction.
-  #direction = 0;
+  #adjustment = 0;
   rate = 1;
 
   // Call while the element does not advance.
@@ -29,28 +32,31 @@ export class RateController {
   resetRate() {
     this.resetErrors();
     this.#settledCount = Infinity;
-    this.#direction = 0;
+    this.#adjustment = 0;
     this.rate = 1;
   }
 
   /**
    * @param {number} lateness How far the element is behind the live position.
    * @param {number} liveRate At which that advances.
+   * @param {boolean} isJoining
    */
-  recordError(lateness, liveRate) {
+  recordError(lateness, liveRate, isJoining) {
     if (this.#errors.push(lateness) < SAMPLE_COUNT) return;
     const error = computeMedian(this.#errors);
     this.#errors.shift();
-    if (this.#direction !== 0) {
-      if (this.#direction * lateness < SETTLED_ERROR && this.#direction * error < 2 * SETTLED_ERROR) this.#direction = this.#settledCount = 0;
+    const direction = Math.sign(this.#adjustment);
+    if (direction !== 0) {
+      if (lateness < MAX_GENTLE_ERROR / 2) this.#adjustment = direction * RATE_ADJUSTMENT;
+      if (direction * lateness < SETTLED_ERROR && direction * error < 2 * SETTLED_ERROR) this.#adjustment = this.#settledCount = 0;
     } else if (Math.abs(error) <= this.#tolerance) {
       ++this.#settledCount;
       if (Math.abs(error) < MIN_TOLERANCE / 2 && this.#settledCount > RELAPSE_SAMPLE_COUNT) this.#tolerance = MIN_TOLERANCE;
     } else if (this.#settledCount < RELAPSE_SAMPLE_COUNT && this.#tolerance < MAX_TOLERANCE) {
       this.#tolerance *= 2;
     } else {
-      this.#direction = Math.sign(error);
+      this.#adjustment = isJoining && error > MAX_GENTLE_ERROR ? error / CATCH_UP_DURATION : Math.sign(error) * RATE_ADJUSTMENT;
     }
-    this.rate = liveRate + this.#direction * RATE_ADJUSTMENT;
+    this.rate = liveRate + this.#adjustment;
   }
 }

@@ -22,7 +22,7 @@ function simulatePlayback({ duration = 1, startError = 0, getLiveDelay = () => 4
     }
     if (index === 0) continue;
     position = Number.isNaN(position) ? clock.getLivePosition(now) - startError : position + TICK * controller.rate;
-    controller.recordError(clock.getLivePosition(now) - position, clock.rate);
+    controller.recordError(clock.getLivePosition(now) - position, clock.rate, now < 3);
     ticks.push({ now, delay: now - position, rate: controller.rate });
   }
   return ticks;
@@ -30,7 +30,7 @@ function simulatePlayback({ duration = 1, startError = 0, getLiveDelay = () => 4
 
 for (const duration of [0.1, 0.5, 1]) {
   test(`with segments of ${duration} s, fans who start apart agree after 10 s and keep the rate 1`, () => {
-    const ticks = [-0.3, 0, 0.044, 0.5].flatMap((startError) => simulatePlayback({ duration, startError })).filter(({ now }) => now > 10);
+    const ticks = [-0.3, 0, 0.044, 0.29, 2.5].flatMap((startError) => simulatePlayback({ duration, startError })).filter(({ now }) => now > 10);
     const delays = ticks.map(({ delay }) => delay);
     assert.ok(Math.max(...delays) <= 4 && Math.max(...delays) - Math.min(...delays) < 0.1);
     assert.ok(ticks.every(({ rate }) => rate === 1));

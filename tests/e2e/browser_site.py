@@ -96,10 +96,10 @@ class Site(http.server.ThreadingHTTPServer):
             flags = [*CHROMIUM_FLAGS, f"user-data-dir={profile_directory}", *["no-sandbox"] * (os.geteuid() == 0)]
             command = ["chromium", *(f"--{flag}" for flag in flags), url]
         elif kind == "webkit":
-            # Without a sound device, its GStreamer unmutes the element, so a stricter policy would pause that.
             [executable] = Path("/usr/lib").glob("*/webkit2gtk-4.1/MiniBrowser")
-            command = ["env", f"HOME={profile_directory}", "WEBKIT_DISABLE_COMPOSITING_MODE=1", "xvfb-run", "-a",
-                       executable, "--features=+ManagedMediaSource", "--autoplay-policy=allow", url]
+            command = ["env", f"HOME={profile_directory}", "WEBKIT_DISABLE_COMPOSITING_MODE=1",
+                       "GST_PLUGIN_FEATURE_RANK=fakeaudiosink:MAX", "xvfb-run", "-a", executable,
+                       "--features=+ManagedMediaSource", "--autoplay-policy=allow-without-sound", url]
         else:
             (profile_directory / "user.js").write_text("".join(
                 f'user_pref("{name}", {json.dumps(value)});\n' for name, value in FIREFOX_PREFERENCES.items()))
