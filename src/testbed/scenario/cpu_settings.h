@@ -25,8 +25,8 @@ struct CpuCosts {
   double send_us = 12;      // Per sent burst or lone message.
   double packet_us = 0.3;   // Per media packet of a burst.
   double handshake_us = 3;  // Per received Hello, in addition to `receive_us`.
-  TransportCosts webtransport{.session_us = 400, .packet_us = 0.5, .ack_us = 2};
-  TransportCosts websocket{.session_us = 660, .packet_us = 0.5, .ack_us = 1.5};
+  TransportCosts webtransport{.session_us = 571, .packet_us = 0.3, .ack_us = 2};
+  TransportCosts websocket{.session_us = 660, .packet_us = 2.2, .ack_us = 1.5};
 };
 
 // The keys of a server, or those that a `set_cpu` fault replaces. A server without `cores` takes no time to compute.

@@ -157,6 +157,10 @@ Fault read_fault(TableReader& reader, const Scenario& scenario, const TargetRole
   read_fault_stream(reader, scenario, fault);
   // A switch is not undone, and has a fraction instead of a count.
   if (fault.action == FaultAction::kSwitch) reader.reject_unknown_keys();
+  if (fault.action == FaultAction::kSwitch && reader.find_value("target") == nullptr) {
+    reader.require_keys({"at_s"});
+    return fault;
+  }
   const auto target = targets.find(fault.target);
   if (target != targets.end() && !target->second) fault.count.reset();
   if (const toml::node* count = reader.find_value("count"); count != nullptr && count->is_string()) {

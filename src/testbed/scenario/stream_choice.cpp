@@ -33,7 +33,7 @@ std::map<Duration, const Fault*> draw_switch_times(const World& world, const Vie
   for (Duration time = join_time; group.switch_every_s && time < world.get_stream_duration();)
     switches[time += from_seconds(draw_value(*group.switch_every_s, random))] = nullptr;
   for (const Fault& fault : world.get_scenario().faults) {
-    if (fault.action != FaultAction::kSwitch || fault.target != group.name) continue;
+    if (fault.action != FaultAction::kSwitch || !(fault.target.empty() || fault.target == group.name)) continue;
     if (random.draw_bernoulli(fault.fraction))
       switches[from_seconds(fault.at_s + random.draw_between(0, fault.spread_s))] = &fault;
   }

@@ -41,6 +41,7 @@ INSTANTIATE_TEST_SUITE_P(
 TEST(ScenarioFileTest, EveryFileLoads) {
   int file_count = 0;
   for (const auto& entry : std::filesystem::directory_iterator(BRAIDCAST_SOURCE_DIRECTORY "/scenarios")) {
+    if (entry.is_directory()) continue;
     EXPECT_EQ(load_scenario(entry.path()).name, entry.path().stem());
     ++file_count;
   }
