@@ -1,4 +1,4 @@
-# A publisher near its CPU limit stays behind (open)
+# A publisher near its CPU limit stayed behind
 
 A simulation of 500 seeders shows it, with a publisher that handles 1,370 datagrams a second.
 
@@ -12,7 +12,14 @@ and later more Requests than that, so the queue never drains.
 | It sends that publisher nothing at all for one such delay, up to 4 s. | The queue drains in 7 s. Relayed heartbeats fill it again within 3 s. 9 segments are published, not 0. |
 | No relays while replies are queued, and slower repetitions | The fed seeders' Requests for the backlog fill it. 10 segments. |
 
-None was kept: the stream still fails. The publisher would also have to feed fewer
-seeders when it lacks CPU time, which was not attempted.
+None of those was kept. A count of the datagrams by type then showed 2,100 revocation queries, 1,900 Requests and 830 heartbeats a second.
 
-**Test.** `LargePoolTest.KnownIssuePublisherNearItsCpuLimitStaysBehindAfterAPause`.
+| change | result |
+| --- | --- |
+| Revocation queries go only to responsive publishers. Seeders leave their feed after 500 ms of late replies. The publisher halves its feeds while heartbeats wait. | 500 datagrams a second while it is behind. Relays add up to 4,000. Commits are timely from the 18th second. |
+| A seeder whose own round trip shows the queue relays nothing. | No relays. Commits are timely from the 17th second, 6.6 s after the pause. |
+
+**What remains.** The pause leaves at least 2,500 heartbeats, which drain at 870 a second, and each seeder then needs a new cookie. The test's 1.6 s
+would need a longer heartbeat interval than the publisher's liveness timeout allows.
+
+**Tests.** `CpuFeedLimiterTest`, and `LargePoolTest.KnownIssuePublisherNearItsCpuLimitCatchesUpLateAfterAPause`, which requires the recovery.

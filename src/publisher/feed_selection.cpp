@@ -1,6 +1,7 @@
 #include "publisher/feed_selection.h"
 
 #include <algorithm>
+#include <climits>
 #include <cmath>
 #include <functional>
 #include <vector>
@@ -108,6 +109,18 @@ int compute_feed_limit(DataRate upload_cap, DataRate stream_rate, DataRate mean_
   if (!can_copy_stream(mean_seeder_cap, stream_rate)) return max_count;
   return std::min(max_count, std::max(kQuorumFeedCount,
                                       static_cast<int>(copy_count * (has_backlog ? kBacklogShare : kTargetShare))));
+}
+
+void CpuFeedLimiter::add_queue_delay(TimePoint now, Duration queue_delay, int fed_count) {
+  backlog_start_time_ = queue_delay > kFastHeartbeatInterval ? std::min(backlog_start_time_, now) : kNever;
+  // The queue of a pause drains sooner.
+  if (now - backlog_start_time_ < kFastHeartbeatInterval) return;
+  reduced_limit_ = std::max(kQuorumFeedCount, std::min(compute_limit(now), fed_count) / 2);
+  backlog_start_time_ = reduction_time_ = now;
+}
+
+int CpuFeedLimiter::compute_limit(TimePoint now) const {
+  return reduced_limit_ == 0 ? INT_MAX : reduced_limit_ + static_cast<int>((now - reduction_time_) / 1s);
 }
 
 bool can_copy_stream(DataRate upload_cap, DataRate stream_rate) { return upload_cap >= stream_rate * kSmallCapRatio; }

@@ -8,6 +8,20 @@ namespace braidcast {
 // How many seeders a publisher with `upload_cap` feeds. `stream_rate` counts IP bytes and is above 0.
 int compute_feed_limit(DataRate upload_cap, DataRate stream_rate, DataRate mean_seeder_cap, bool has_backlog = false);
 
+// How many seeders the publisher's CPU can feed. Each costs it about ten times the datagrams of an unfed one, so the
+// limit halves while datagrams wait in the socket, and grows slowly otherwise.
+class CpuFeedLimiter {
+ public:
+  // For each heartbeat, which has waited for `queue_delay`.
+  void add_queue_delay(TimePoint now, Duration queue_delay, int fed_count);
+  [[nodiscard]] int compute_limit(TimePoint now) const;
+
+ private:
+  TimePoint backlog_start_time_ = kNever;
+  TimePoint reduction_time_ = kDistantPast;
+  int reduced_limit_ = 0;
+};
+
 // Whether seeders with `upload_cap` can pass the stream on to each other at little cost to their viewers.
 [[nodiscard]] bool can_copy_stream(DataRate upload_cap, DataRate stream_rate);
 

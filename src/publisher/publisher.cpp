@@ -153,9 +153,10 @@ void Publisher::receive_control_message(TimePoint now, const Datagram& datagram)
       return refuse_heartbeat(now, datagram.source, *heartbeat);
     }
     keep_connections(now);
+    const Duration queue_delay = now - std::min(datagram.arrival_time, now);
+    registry_.record_queue_delay(now, queue_delay);
     if (registry_.is_stale(now, datagram.source, *heartbeat)) return;
     // After a pause of this process, the commit is older than the heartbeat says, and another epoch may have begun.
-    const Duration queue_delay = now - std::min(datagram.arrival_time, now);
     if (auto& age = heartbeat->newest_commit_age) *age += queue_delay;
     if (queue_delay > kFastHeartbeatInterval) heartbeat->is_epoch_stopped = false;
     HeartbeatReply reply = handle_heartbeat(now, datagram.source, *heartbeat, false);

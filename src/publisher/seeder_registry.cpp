@@ -156,7 +156,8 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
   const DataRate mean_cap = total_cap / std::max(1, live_count_);
   is_pool_distant_ = 2 * distant_count > live_count_;
   can_pool_copy_ = can_copy_stream(mean_cap, stream_rate);
-  feed_limit_ = compute_feed_limit(uplink_rate_, stream_rate, mean_cap, has_backlog);
+  feed_limit_ =
+      std::min(compute_feed_limit(uplink_rate_, stream_rate, mean_cap, has_backlog), cpu_limiter_.compute_limit(now));
   // The seeders that were fed before a silence keep their slots until they have had time to return.
   const int limit = is_regaining_contact() ? std::clamp(get_fed_count(), 1, feed_limit_) : feed_limit_;
   feeds_.select_feeds(registrations_, {.feed_limit = limit,

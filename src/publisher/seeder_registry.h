@@ -27,6 +27,7 @@ class SeederRegistry {
   void add_directory_update(const Heartbeat& heartbeat, bool is_relayed, HeartbeatReply& reply) const;
   // Whether `heartbeat` has waited for so long that its sender would discard the reply, as after a pause.
   [[nodiscard]] bool is_stale(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat) const;
+  void record_queue_delay(TimePoint now, Duration delay) { cpu_limiter_.add_queue_delay(now, delay, get_fed_count()); }
   // Raises the quorum until the seeders that reach only the active publisher, through relays, have had time to
   // register.
   void await_relayed_seeders(TimePoint now);
@@ -112,6 +113,7 @@ class SeederRegistry {
   absl::flat_hash_map<StandbyId, int> standby_counts_;           // Of the live seeders.
   TimePoint next_scan_time_ = kDistantPast;
   FeedSelector feeds_;
+  CpuFeedLimiter cpu_limiter_;
   int feed_limit_ = 0;
   DataRate uplink_rate_ = config_.upload_cap;
   bool can_pool_copy_ = false;

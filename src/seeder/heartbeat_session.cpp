@@ -42,6 +42,12 @@ bool HeartbeatSession::accept_reply(TimePoint now, const HeartbeatReply& reply, 
   }
   // A publisher that is too busy to register this seeder cannot assign its interval.
   if (!has_registered_ && rtt > kQuickRetryDuration) is_slow_ = true;
+  first_late_time_ = rtt > kMaxReplyAge ? std::min(first_late_time_, now) : kNever;
+  // A publisher that was only paused has emptied its queue by then. One that has not cannot tell this seeder to stop.
+  if (now - first_late_time_ >= kQuickRetryDuration) {
+    is_slow_ = true;
+    reply_.is_fed = false;
+  }
   if (rtt > kMaxReplyAge) return false;
   if (reply.is_registered) {
     has_registered_ = true;

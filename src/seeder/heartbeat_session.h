@@ -44,6 +44,7 @@ class HeartbeatSession {
   std::uint32_t sequence_ = 0;
   TimePoint next_send_time_ = kDistantPast;
   TimePoint first_unanswered_time_ = kNever;
+  TimePoint first_late_time_ = kNever;  // Since when all replies have been older than kMaxReplyAge.
   HeartbeatReply reply_;
   TimePoint reply_time_ = kDistantPast;
   Duration rtt_{};

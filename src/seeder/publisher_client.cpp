@@ -471,6 +471,8 @@ bool PublisherClient::is_active_publisher(const Route& route) const {
 // When the publisher stalls, a whole pool turns to its peers: first to those that have not noticed it, and afterwards
 // to those that were answered first. Their copies would multiply the publisher's backlog.
 bool PublisherClient::is_forwarding_suspended(TimePoint now, const HeartbeatSession& active_publisher_session) const {
+  // Its own heartbeats wait in the publisher's queue, so the requester's silence is no fault of a path.
+  if (active_publisher_session.get_retry_timeout() > kSlowHeartbeatInterval) return true;
   return active_publisher_session.is_slow() && (now - forwarding_time_ > active_publisher_session.get_retry_timeout() ||
                                                 now - contact_time_ < kSlowHeartbeatInterval);
 }

@@ -213,8 +213,10 @@ void Seeder::update_neighbors(TimePoint now) {
 std::vector<Endpoint> Seeder::list_revocation_sources(TimePoint now) const {
   std::vector<Endpoint> sources;
   if (find_registered_replica(now) == nullptr) sources = catalog_exchange_.list_contacts();
-  for (const auto* list : {&config_.publishers, &config_.peers})
-    sources.insert(sources.end(), list->begin(), list->end());
+  // Only heartbeats go to a silent publisher, because they back off. A large pool's queries would keep its queue full.
+  if (Replica* replica = replicas_.find_replica(kDefaultStream))
+    std::ranges::copy(replica->get_publisher_client().list_responsive_publishers(now), std::back_inserter(sources));
+  sources.insert(sources.end(), config_.peers.begin(), config_.peers.end());
   return sources;
 }
 

@@ -31,12 +31,14 @@ class SlowPublisher : public WrappedNode {
   void receive_datagram(TimePoint now, const Datagram& datagram) override {
     if (queue_.empty()) service_end_time_ = now + service_time_;
     if (queue_.size() < kQueueCapacity) {
-      queue_.emplace_back(datagram.source, Bytes(datagram.payload.begin(), datagram.payload.end()));
+      queue_.emplace_back(datagram.source, Bytes(datagram.payload.begin(), datagram.payload.end()),
+                          std::min(now, datagram.arrival_time));
     }
   }
   void process_timeouts(TimePoint now) override {
     if (!queue_.empty() && now >= service_end_time_) {
-      WrappedNode::receive_datagram(now, {queue_.front().first, queue_.front().second});
+      const auto& [source, payload, arrival_time] = queue_.front();
+      WrappedNode::receive_datagram(now, {.source = source, .payload = payload, .arrival_time = arrival_time});
       queue_.pop_front();
       service_end_time_ = now + service_time_;
     }
@@ -48,7 +50,7 @@ class SlowPublisher : public WrappedNode {
 
  private:
   Duration service_time_;
-  std::deque<std::pair<Endpoint, Bytes>> queue_;
+  std::deque<std::tuple<Endpoint, Bytes, TimePoint>> queue_;
   TimePoint service_end_time_{};
 };
 
@@ -113,9 +115,11 @@ TEST_F(LargePoolTest, SlowPublisherRecoversFromAPauseWithoutAFloodOfHeartbeats) 
   EXPECT_LT(counts_[19], kMaxSteadyCount);
 }
 
-// Expected failure: the steady state takes about 80% of the publisher, and only the rest drains its queue.
-TEST_F(LargePoolTest, KnownIssuePublisherNearItsCpuLimitStaysBehindAfterAPause) {
+// Feeding all that its uplink allows would take 80% of the publisher. Expected failure: it catches up, but the
+// heartbeats of the pause and the renewal of their cookies take it 7 s.
+TEST_F(LargePoolTest, KnownIssuePublisherNearItsCpuLimitCatchesUpLateAfterAPause) {
   simulate_pool(R"(faults = [{at_s = 5.4, action = "pause", target = "publisher", duration_s = 5}])", 730us);
+  EXPECT_EQ(count_timely_publications(18s), 2);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_timely_publications(12s), 8), "count_timely_publications");
 }
 

@@ -108,5 +108,18 @@ TEST(FeedSelectionTest, FeedsASeederAtTheSlowIntervalOnlyAfterItsHeartbeat) {
   EXPECT_TRUE(large.is_fed);
 }
 
+TEST(CpuFeedLimiterTest, HalvesTheFeedsInALastingBacklogAndIgnoresAPause) {
+  CpuFeedLimiter limiter;
+  const TimePoint start_time{100s};
+  limiter.add_queue_delay(start_time, 5s, 96);
+  limiter.add_queue_delay(start_time + 100ms, 1ms, 96);
+  EXPECT_GT(limiter.compute_limit(start_time + 100ms), 96);
+  for (const Duration offset : {1000ms, 1250ms, 1500ms}) limiter.add_queue_delay(start_time + offset, 400ms, 96);
+  EXPECT_EQ(limiter.compute_limit(start_time + 1500ms), 24);
+  EXPECT_EQ(limiter.compute_limit(start_time + 11'500ms), 34);
+  for (int index = 0; index < 8; ++index) limiter.add_queue_delay(start_time + 12s + 250ms * index, 400ms, 34);
+  EXPECT_EQ(limiter.compute_limit(start_time + 14s), 6);
+}
+
 }  // namespace
 }  // namespace braidcast
