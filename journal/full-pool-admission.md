@@ -46,3 +46,18 @@ most of the caps in its Welcomes of the last 2 s were above a utilization limit.
 At 91%, about 110 viewers played at the end instead of 115, which matches the admission limit of 90%. The prototype is not kept, because
 its wait has no bound: playing viewers do not move to a new seeder with a worse path, so nobody would use that seeder. The untried
 bound is to wait only while every seeder with an offer has a process ID that the viewer first saw under 5 s ago.
+
+## The median rate
+
+Grants followed the mean of 16 segments, so a dip admitted viewers and a rise was noticed late. [An earlier fix](bugs/overfilled-pool.md) reserved the peak, which kept
+viewers out after a lasting drop and shed them in a burst. The median has neither fault: a change that lasts under 8 s does not move it, and a longer one moves it at once.
+
+| change, each with the previous ones | effect on `FullPoolTest`, seed 1 |
+| --- | --- |
+| Viewers reserve the larger of the mean and 97% of the median. | A dip of 6 s costs no skip. |
+| A viewer that falls behind for lack of grants holds that rate for 64 segments. | The third recurring deficit costs no skip. These two were measured together. |
+| Grants under 90% of the median are a severe deficit, without a failure too. | After a doubling, 5 viewers still skip from 15 s on, until 43 s. |
+| Under 100%, and a saturated sender's delay is no failure. | 4 do, until 23 s. |
+
+A constant bitrate gives the same reservations as before. Serving strictly by seniority would spare the early viewers the first skips too. It was not built, because
+the first 6 s of a rise cannot be told from a burst, in which the latest viewers would then skip every segment (`BurstOfTheBitrateShedsNoViewer`).

@@ -26,7 +26,7 @@ The three builds ran at once on a heavily loaded machine. In one of the six burs
 **Cost.** In a lasting deficit that is small or follows a rise of the bitrate, viewers of any age skip for about 15 s longer.
 A seeder that returns just after the shedding still costs more skips than without shedding: after over 20 s, or over 5 s if the deficit is severe.
 A bitrate that exceeds the capacity for 14 s of every 28 sheds nobody. In an independent test of 180 s, the ten earliest of 21 viewers then skipped
-241 to 278 s instead of 136 to 162, and all of them 525 to 546 instead of 749 to 767 (`KnownIssueEarlyViewersSkipInEachRecurringDeficit`).
+241 to 278 s instead of 136 to 162, and all of them 525 to 546 instead of 749 to 767 (`EarlyViewersKeepTheirGrantsBetweenRecurringDeficits`).
 
 **What failed.**
 - A skip instead of a late download, alone: everybody skips in the burst, so it still cost 354 segments against 171 (simulated, 3 seeds).

@@ -3,11 +3,17 @@
 #include <algorithm>
 
 namespace braidcast {
+namespace {
+
+constexpr double kMedianTolerance = 0.97;  // Within it, the median differs from the mean only by noise.
+
+}  // namespace
 
 void StreamProfile::add_commit(const Commit& commit) {
   if (commit.history.ended_timeline > ended_timeline_) {
     ended_timeline_ = commit.history.ended_timeline;
     sample_count_ = 0;
+    held_rate_ = {};
   }
   // A segment that was ingested in one piece says nothing about the stream's rate.
   const Duration target_duration = commit.descriptor.target_duration;
@@ -22,11 +28,32 @@ void StreamProfile::add_commit(const Commit& commit) {
   }
   rate_ = kMaxIpPacketSize * total.packet_count / total.duration;
   segment_duration_ = total.duration / std::ssize(samples);
+  // Of pairs, because segments with and without a keyframe may alternate.
+  std::array<DataRate, kSampleCount> pair_rates;
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    const Sample& next = samples[(index + 1) % samples.size()];
+    pair_rates[index] = kMaxIpPacketSize * (samples[index].packet_count + next.packet_count) /
+                        (samples[index].duration + next.duration);
+  }
+  std::ranges::sort(std::span(pair_rates).first(samples.size()));
+  sustained_rate_ = pair_rates[samples.size() / 2];
+  if (held_rate_ > DataRate{} && sustained_rate_ >= held_rate_ * kMedianTolerance) hold_sustained_rate();
+  if (sample_count_ - hold_start_count_ >= kHeldSampleCount) held_rate_ = {};
   const auto [smallest, largest] = std::ranges::minmax(samples, {}, &Sample::packet_count);
   // The fewer the samples, the further the next one may lie outside their range.
   const int margin = (largest.packet_count - smallest.packet_count) / 8 +
                      largest.packet_count / static_cast<int>(2 * samples.size() + 2);
   high_packet_count_ = std::min(largest.packet_count + margin, kMaxPartCount * kPacketsPerPart);
+}
+
+DataRate StreamProfile::get_reserved_rate() const {
+  return std::max(rate_, std::max(sustained_rate_, held_rate_) * kMedianTolerance);
+}
+
+void StreamProfile::hold_sustained_rate() {
+  if (sustained_rate_ < held_rate_ * kMedianTolerance) return;
+  held_rate_ = sustained_rate_;
+  hold_start_count_ = sample_count_;
 }
 
 }  // namespace braidcast

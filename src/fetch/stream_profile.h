@@ -12,6 +12,12 @@ class StreamProfile {
   [[nodiscard]] bool has_samples() const { return sample_count_ > 0; }
   // The mean rate on the wire without repairs. Before the first commit, that of a typical stream.
   [[nodiscard]] DataRate get_rate() const { return rate_; }
+  // The median rate, which a burst or a dip of under half of the samples does not move.
+  [[nodiscard]] DataRate get_sustained_rate() const { return sustained_rate_; }
+  // What a viewer keeps granted. A full pool would give a released rate to other viewers, and lack it at the next rise.
+  [[nodiscard]] DataRate get_reserved_rate() const;
+  // Keeps the sustained rate reserved until the stream has stayed below it for kHeldSampleCount segments.
+  void hold_sustained_rate();
   [[nodiscard]] Duration get_segment_duration() const { return segment_duration_; }
   [[nodiscard]] int get_mean_packet_count() const {
     return static_cast<int>(rate_ * segment_duration_ / kMaxIpPacketSize) + 1;
@@ -21,6 +27,7 @@ class StreamProfile {
 
  private:
   static constexpr int kSampleCount = 16;
+  static constexpr int kHeldSampleCount = 64;
 
   struct Sample {
     int packet_count = 0;
@@ -31,6 +38,9 @@ class StreamProfile {
   std::int64_t sample_count_ = 0;
   SegmentNumber ended_timeline_ = 0;  // Identifies the stream of the samples by its predecessor.
   DataRate rate_ = DataRate::from_mbps(4);
+  DataRate sustained_rate_ = rate_;
+  DataRate held_rate_;
+  std::int64_t hold_start_count_ = 0;  // `sample_count_` when the stream last sustained `held_rate_`.
   Duration segment_duration_ = 1s;
   int high_packet_count_ = 8 * kPacketsPerPart;
 };

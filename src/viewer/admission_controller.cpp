@@ -18,8 +18,9 @@ constexpr Duration kMaxReturnDelay = 700ms;
 constexpr double kMinFullUtilization = 0.8;  // Below the limits at which a seeder refuses new viewers.
 // A shed viewer skips every segment, so a burst of the bitrate or a seeder's restart costs less without shedding.
 constexpr Duration kMinDeficitDuration = 20s;
-// A severe deficit follows a failure, and leaves less of the stream's rate than the loss of one of four senders does.
-constexpr double kMaxSevereGrantRatio = 0.7;
+// In a severe deficit, the grants are below the stream's sustained rate. A failed seeder may return, so after a failure
+// they must be below this fraction of it, which is less than the loss of one of four senders leaves.
+constexpr double kMaxFailureGrantRatio = 0.7;
 constexpr Duration kMinSevereDeficitDuration = 3s;
 // If failed seeders return sooner, `recovery` covers segments that a viewer that has yielded would resume too late for.
 constexpr Duration kSeederReturnTimeout = 5s;
@@ -168,9 +169,11 @@ bool AdmissionController::check_playing_viewer(TimePoint now) {
 bool AdmissionController::check_lasting_deficit(TimePoint now) {
   const FetchState& state = senders_.get_state();
   // Within a deficit, senders are doubtful because they are overloaded.
-  if (deficit_time_ == kNever &&
-      (senders_.find_failure_time(now) != kDistantPast || std::ranges::any_of(state.paths, is_draining)))
-    failure_time_ = now;
+  const auto may_have_failed = [&](const auto& path) {
+    return is_draining(path) ||
+           (is_doubtful(now, *path) && (!path->is_saturated() || senders_.get_contact().is_silent(*path)));
+  };
+  if (deficit_time_ == kNever && std::ranges::any_of(state.paths, may_have_failed)) failure_time_ = now;
   // A sender is never asked for more than the home link takes from it.
   const auto is_limited_by_cap = [](const auto& path) {
     return path->get_grant().is_partial() && path->is_full() && !is_draining(path);
@@ -183,9 +186,9 @@ bool AdmissionController::check_lasting_deficit(TimePoint now) {
     return false;
   }
   deficit_time_ = std::min(deficit_time_, now);
-  const bool is_severe =
-      now - failure_time_ < kMinDeficitDuration &&
-      senders_.compute_capacity().granted_rate < state.subscription.profile.get_rate() * kMaxSevereGrantRatio;
+  const bool is_severe = senders_.compute_capacity().granted_rate <
+                         state.subscription.profile.get_sustained_rate() *
+                             (now - failure_time_ < kMinDeficitDuration ? kMaxFailureGrantRatio : 1);
   const Duration min_duration = is_severe ? kMinSevereDeficitDuration : kMinDeficitDuration;
   if (state.subscription.has_skipped_last) lag_time_ = now;
   for (const Download& download : state.subscription.downloads) {
@@ -193,6 +196,7 @@ bool AdmissionController::check_lasting_deficit(TimePoint now) {
       lag_time_ = now;
   }
   if (has_cpu_backlog(state)) return false;
+  if (lag_time_ == now) fetcher_.hold_sustained_rate();
   // The viewer for which this one was shed has had a lasting deficit.
   return now - shedding_time_ < kLagWindow ||
          (now - deficit_time_ >= min_duration && now - failure_time_ >= kSeederReturnTimeout &&

@@ -27,7 +27,7 @@ DataRate compute_share_rate(DataRate demand, SenderRates ceilings) {
 }  // namespace
 
 DataRate compute_demand(const FetchState& state) {
-  const DataRate stream_rate = state.subscription.profile.get_rate();
+  const DataRate stream_rate = state.subscription.profile.get_reserved_rate();
   const double loss = std::min(state.link.get_loss(), state.subscription.has_played ? 1 : kMaxInitialReservedLoss);
   // In a full pool, a margin would take the grants that other viewers lack.
   const double factor =

@@ -86,21 +86,22 @@ TEST(FullPoolTest, RestartOfOneSeederShedsNoViewer) {
   }
 }
 
+// Expected failure: a few viewers are left with a small deficit after the first shedding.
 TEST(FullPoolTest, KnownIssueEarlyViewersSkipLongAfterARiseOfTheBitrate) {
   Scenario scenario = make_full_pool(1, 34);
   scenario.stream.size_factors.resize(30, 0.5);
   const int skipping_count = count_skipping_viewers(scenario, 45s);
+  EXPECT_LE(skipping_count, 8);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipping_count, 0), "skipping_count");
 }
 
-TEST(FullPoolTest, KnownIssueEarlyViewersSkipInEachRecurringDeficit) {
+TEST(FullPoolTest, EarlyViewersKeepTheirGrantsBetweenRecurringDeficits) {
   Scenario scenario = make_full_pool(1, 16);
   scenario.duration_s = 100;
   for (int time_s = 0; time_s < 100; ++time_s)
     scenario.stream.size_factors.push_back((time_s + 3) % 28 < 14 ? 1.75 : 0.75);
   std::fill_n(scenario.stream.size_factors.begin(), 25, 1);
-  const int skipping_count = count_skipping_viewers(scenario, 80s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipping_count, 0), "skipping_count");
+  EXPECT_EQ(count_skipping_viewers(scenario, 80s), 0);
 }
 
 TEST(FullPoolTest, ViewersThatYieldReportSkipsInTimeAlthoughMostCandidatesAreDead) {
@@ -122,12 +123,11 @@ TEST(FullPoolTest, ViewerWithASlowLinkDisplacesNobody) {
     EXPECT_FALSE(has_logged_refusal(result, viewer)) << "viewer " << viewer;
 }
 
-TEST(FullPoolTest, KnownIssueDipOfTheBitrateOverfillsThePool) {
+TEST(FullPoolTest, DipOfTheBitrateDoesNotOverfillThePool) {
   Scenario scenario = make_full_pool(1, 34);
   scenario.stream.size_factors.resize(30, 1);
   scenario.stream.size_factors.resize(36, 0.25);
-  const int skipping_count = count_skipping_viewers(scenario, 28s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipping_count, 0), "skipping_count");
+  EXPECT_EQ(count_skipping_viewers(scenario, 28s), 0);
 }
 
 TEST(FullPoolTest, KnownIssueWaitingViewersTakeTheFailoverReserve) {
