@@ -22,9 +22,16 @@ in a pool of 24. Preferring seeders that lack CPU time failed two cases of `Busy
 
 On real processes, 5 of 20 viewers of a full seeder fell silent before, and none after.
 
-**Open.** A viewer that has not heard the live seeder for 4 s probes in turn again, which is slow in a larger pool. Of the 30 above, 27 came with
-the [waiting in an overfilled pool](overfilled-pool.md), and were not traced. A seeder that is short of CPU time is not asked for a Status.
-`deadline` counts only from when the viewer knows of a segment.
+**The seeder that answered last.** A viewer that had not heard the live seeder for 4 s probed in turn again. Of 160 viewers in a pool of 24:
 
-**Tests.** In `DelayedRecordTest`: `ViewersThatTheOnlyLiveSeederRefusesKeepReporting`, `ViewersReturnToTheOnlyLiveSeederAfterItsRestart`, and the
-expected failure `KnownIssueViewersLoseTheOnlyLiveSeederOfALargerPool`.
+| change, each with the previous ones | viewers with a late report |
+| --- | --- |
+| The candidate that answered last counts as responsive, however long ago. | 7 |
+| A draining seeder's answer does not count. | 4 |
+| A removed sender, whose offer is spent, is preferred like one that refuses. | 1 |
+| A sender's last acknowledgement counts as its answer. | 0 |
+
+**Open.** A seeder that is short of CPU time is not asked for a Status. `deadline` counts only from when the viewer knows of a segment.
+
+**Tests.** In `DelayedRecordTest`: `ViewersThatTheOnlyLiveSeederRefusesKeepReporting`, `ViewersReturnToTheOnlyLiveSeederAfterItsRestart`, and
+`ViewersKeepTheOnlyLiveSeederOfALargerPool`.

@@ -150,6 +150,11 @@ bool ViewerFetcher::is_publication_stalled(TimePoint now) const {
   return state_.subscription.has_played && now >= get_commit_due_time() + kEdgeRequestDelay;
 }
 
+void ViewerFetcher::poll_all_senders(TimePoint now) {
+  for (const auto& path : state_.paths) poll_sender(now, path->get_endpoint());
+  has_urgent_polls_ = true;
+}
+
 void ViewerFetcher::report_segment(bool is_played) {
   is_playing_ = is_playing_ || is_played;
   state_.subscription.has_played = state_.subscription.has_played || is_played;
@@ -240,7 +245,8 @@ void ViewerFetcher::send_requests(TimePoint now) {
   // Jobs that wait for a part would otherwise leave together when it arrives.
   const DataRate pacing_rate = state_.has_reliable_senders ? DataRate{} : state_.link.get_pacing_rate();
   const bool has_exact_timing = !state_.has_reliable_senders && state_.link.has_shallow_queue();
-  const bool is_stalled = is_pool_stalled(now, state_.paths, state_.pool_delay);
+  const bool is_stalled =
+      !std::exchange(has_urgent_polls_, false) && is_pool_stalled(now, state_.paths, state_.pool_delay);
   const auto compute_send_time = [&](const Path& path) {
     const bool is_throttled =
         is_stalled && path.has_connection() && path.get_last_send_time() > path.get_last_receive_time();

@@ -37,12 +37,16 @@ class ViewerFetcher final : public Fetcher {
   [[nodiscard]] TimePoint get_commit_due_time() const;
   // Whether the viewer has played, and the next commit is long overdue.
   [[nodiscard]] bool is_publication_stalled(TimePoint now) const;
+  using Fetcher::get_last_packet_time;
+  // At once, also while requests to a stalled pool are throttled.
+  void poll_all_senders(TimePoint now);
   // When it adopted its epoch.
   [[nodiscard]] TimePoint get_epoch_time() const { return epoch_time_; }
   // The newest that a sender has announced. Its epoch is 0 if there is none.
   [[nodiscard]] const IngestRecord& get_newest_ingest_record() const { return edge_verifier_.get_newest_record(); }
 
   void set_latest_start_time(TimePoint time) { state_.subscription.latest_start_time = time; }
+  void hold_sustained_rate() { state_.subscription.profile.hold_sustained_rate(); }
   // Counts a segment for the next report to a sender.
   void report_segment(bool is_played);
   QualityMeter& get_quality_meter() { return quality_meter_; }
@@ -89,6 +93,7 @@ class ViewerFetcher final : public Fetcher {
   TimePoint uplink_idle_time_ = kDistantPast;
   TimePoint edge_request_time_ = kDistantPast;
   bool is_playing_ = false;
+  bool has_urgent_polls_ = false;
 };
 
 }  // namespace braidcast

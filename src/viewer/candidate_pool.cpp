@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "viewer/session_limit.h"
+
 namespace braidcast {
 namespace {
 
@@ -16,8 +18,6 @@ constexpr std::size_t kSmallCandidateCount = 24;
 constexpr int kRefreshMemberCount = 2;
 // The share of samples that replace an idle candidate in a full pool, so that new seeders become known.
 constexpr double kReplacementProbability = 0.1;
-// Routine probes reach each of this many within the lifetime of an offer and the idle timeout of a session.
-constexpr int kSpareSessionCount = 6;
 // In a larger pool more viewers retry a seeder for each one that it had. With this lifetime per candidate, their trials
 // take about 3% of its former traffic.
 constexpr Duration kHistoryLifetimePerCandidate = 8s;
@@ -146,6 +146,10 @@ void CandidatePool::update_record(Candidate& candidate, const MemberRecord& reco
   // The bootstrap list states no caps. A cap only orders probes, so it needs no verification.
   if (candidate.is_bootstrap && candidate.is_verified && candidate.record.upload_cap == DataRate{})
     candidate.record.upload_cap = record.upload_cap;
+  if (has_sessions_ && candidate.is_bootstrap && candidate.answer_time == kDistantPast) {
+    candidate.record.site = record.site;
+    candidate.is_remote = record.site != nearest_site_;
+  }
   // Nor does a bootstrap URL state the address by which corruption reports name its seeder.
   if (candidate.record.endpoint.is_reliable() && verify_member(record)) candidate.record.endpoint = record.endpoint;
   const PoolTag expected_tag = candidate.record.pool_tag != 0 ? candidate.record.pool_tag : pool_tag_.value_or(0);
@@ -176,7 +180,7 @@ void CandidatePool::add_welcome(const ConnectionOffer& offer, const Welcome& wel
     candidate->offer = offer;
     if (candidate->is_bootstrap) candidate->record.site = welcome.site;
     update_nearest_site(*candidate);
-    candidate->answer_time = offer.hello_time;
+    candidate->answer_time = offer.load.is_draining ? kDistantPast : offer.hello_time;
     candidate->unanswered_probe_count = 0;
     // Only a new trial can show that the seeder has been repaired.
     if (offer.hello_time >= std::max(candidate->history_expiry_time, candidate->avoided_until)) {
@@ -224,24 +228,23 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
   };
   const bool can_skip_senders = candidates_.size() >= kSmallCandidateCount ||
                                 (count == 1 && std::ranges::any_of(candidates_, is_live_alternative));
-  // A few bootstrap seeders must not keep a session with the whole audience.
-  const bool has_few_bootstrap_seeders =
-      2 * std::ranges::count_if(candidates_, &Candidate::is_bootstrap) < std::ssize(candidates_);
-  const auto is_spare = [&](const Candidate& candidate) {
-    return is_live_alternative(candidate) && candidate.offer.available_rate > DataRate{} &&
-           candidate.is_eligible(now, shortage) && !(candidate.is_bootstrap && has_few_bootstrap_seeders);
-  };
-  const bool probes_only_spares = has_sessions_ && count == 1 && shortage == Shortage::kNone &&
-                                  std::ranges::count_if(candidates_, is_spare) >= kSpareSessionCount;
+  std::optional<SessionLimit> session_limit;
+  if (has_sessions_)
+    session_limit.emplace(now, candidates_, fetcher, shortage, count == 1 && shortage == Shortage::kNone);
   // The last live seeders may refuse while they start or are full. Their turn among the dead ones would take seconds,
   // and only a connection announces the segments that too few seeders cannot publish.
-  const auto is_responsive = [&](const Candidate& each) { return each.answer_time > now - kMaxWelcomeAge; };
+  // The one that answered last counts however long ago that was.
+  TimePoint min_answer_time = kDistantPast + 1us;
+  for (const Candidate& each : candidates_) min_answer_time = std::max(min_answer_time, each.answer_time);
+  min_answer_time = std::min(min_answer_time, now - kMaxWelcomeAge);
+  const auto is_responsive = [&](const Candidate& each) { return each.answer_time >= min_answer_time; };
   // Seeders that lack CPU time are silent although they live.
   const bool has_few_live_seeders =
       fetcher.get_state().pool_delay == 0ms && std::ranges::count_if(candidates_, is_responsive) < kMinHolderCount;
   const auto is_refusing = [&](const Candidate& each) {
-    return is_responsive(each) && each.offer.available_rate == DataRate{} && !each.offer.load.is_cpu_limited &&
-           fetcher.find_path(each.get_endpoint()) == nullptr;
+    return is_responsive(each) &&
+           (each.offer.available_rate == DataRate{} || (has_few_live_seeders && !each.offer.is_valid(now))) &&
+           !each.offer.load.is_cpu_limited && fetcher.find_path(each.get_endpoint()) == nullptr;
   };
   // A viewer that waits for capacity sends single probes, which must still find the seeders that return.
   const bool needs_extra_probe = count == 1 && !fetcher.is_playing() && fetcher.is_publication_stalled(now) &&
@@ -262,7 +265,7 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
   for (; count > 0; --count) {
     const auto get_priority = [&](const Candidate& candidate) {
       const bool is_excluded = candidate.probe_time == now || !candidate.is_eligible(now, shortage) ||
-                               (probes_only_spares && !is_spare(candidate)) ||
+                               (session_limit && !session_limit->allows_probe(candidate)) ||
                                (can_skip_senders && fetcher.find_path(candidate.get_endpoint()) != nullptr);
       const bool is_preferred =
           (prefers_refusing && is_refusing(candidate)) || (prefers_larger && is_larger(candidate));
@@ -280,6 +283,8 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
     if (!std::exchange(candidate->is_verified, true) && candidate->endpoint.is_reliable()) {
       if (const auto url = find_websocket_url(candidate->record)) urls_.emplace(candidate->endpoint, *url);
     }
+    if (session_limit) session_limit->record_probe(*candidate);
+    if (candidate->unanswered_probe_count == 0) candidate->unanswered_time = now;
     candidate->probe_time = now;
     if (++candidate->unanswered_probe_count > kRetryProbeCount) candidate->offer = {};
     // Monitoring derives the duration of a probe cycle from this.

@@ -26,9 +26,10 @@ struct Candidate {
   int short_use_count = 0;                       // Successive uses as a sender that ended early.
   TimePoint history_expiry_time = kDistantPast;  // Of `excess_loss` and a past `avoided_until`.
   TimePoint probe_time = kDistantPast;
-  TimePoint answer_time = kDistantPast;    // Of the latest answered Hello. It outlasts the offer.
-  TimePoint avoided_until = kDistantPast;  // For loss, corruption or a false clock. Until then it is a last resort.
-  TimePoint retrial_time = kDistantPast;   // From then on, too few senders are reason enough to use it.
+  TimePoint unanswered_time = kDistantPast;  // Of the first of the unanswered probes.
+  TimePoint answer_time = kDistantPast;      // Of the latest answered Hello. It outlasts the offer.
+  TimePoint avoided_until = kDistantPast;    // For loss, corruption or a false clock. Until then it is a last resort.
+  TimePoint retrial_time = kDistantPast;     // From then on, too few senders are reason enough to use it.
   ConnectionOffer offer;
 
   // As corrupting, by other viewers.
@@ -44,7 +45,7 @@ struct Candidate {
 // Each transport has its own candidates, and only those of the selected one are probed and listed.
 class CandidatePool {
  public:
-  // With `has_sessions`, routine probes return to the same few candidates; see ViewerConfig.
+  // With `has_sessions`, a SessionLimit applies to probes.
   CandidatePool(const std::vector<Endpoint>& bootstrap_seeders, const Verifier& verifier, std::uint64_t random_seed,
                 bool has_sessions = false);
 

@@ -73,6 +73,7 @@ void SenderSelector::add_welcome(TimePoint now, const ConnectionOffer& offer, co
 
 void SenderSelector::update_senders(TimePoint now, bool is_playing, bool has_playout_begun) {
   senders_.get_contact().record_receipts(now);
+  const TimePoint site_check_time = site_monitor_.check_sites(now, fetcher_);
   // Replacing senders or moving their shares would add to the backlog of all. A viewer that has already evicted
   // some cannot catch up without their replacements.
   if (state_.paths.size() >= kMinSenderCount && senders_.get_contact().is_pool_resuming(now)) {
@@ -125,7 +126,7 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing, bool has_pla
   if (!evictor_.is_epoch_spreading(now) || std::ranges::any_of(state_.paths, &Path::is_suspected))
     probes_.send_probes(now, is_urgent && !is_queued, is_playing && senders_.lacks_grants());
   const bool is_recent = now - probes_.get_urgency_start_time() < kUrgencyDuration;
-  next_timeout_ = now + (is_urgent && is_recent ? kUrgentUpdateInterval : kUpdateInterval);
+  next_timeout_ = std::min(site_check_time, now + (is_urgent && is_recent ? kUrgentUpdateInterval : kUpdateInterval));
   if (is_playing && !is_commit_overdue) next_timeout_ = std::min(next_timeout_, fetcher_.get_commit_due_time() + 1ms);
 }
 

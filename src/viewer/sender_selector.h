@@ -2,6 +2,7 @@
 
 #include "viewer/admission_controller.h"
 #include "viewer/sender_evictor.h"
+#include "viewer/site_monitor.h"
 #include "viewer/slow_sender_replacer.h"
 
 namespace braidcast {
@@ -50,6 +51,7 @@ class SenderSelector {
   ProbeScheduler probes_;
   AdmissionController admission_;
   SenderEvictor evictor_;
+  SiteMonitor site_monitor_{senders_};
   SlowSenderReplacer slow_sender_replacer_;
   DataRate share_rate_;
   TimePoint next_timeout_ = kDistantPast;

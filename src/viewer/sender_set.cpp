@@ -164,7 +164,11 @@ void SenderSet::remove_sender(TimePoint now, const Path& path) {
   const Endpoint endpoint = path.get_endpoint();
   if (!path.is_retiring()) output_.emit_event(SenderEvent{endpoint, false});
   // It may have answered a probe before it became a sender, or a Hello of its path since.
-  if (Candidate* candidate = pool_.find_candidate(endpoint)) candidate->offer.hello_time = kDistantPast;
+  if (Candidate* candidate = pool_.find_candidate(endpoint)) {
+    candidate->offer.hello_time = kDistantPast;
+    if (path.is_open() && !path.get_status().load.is_draining)
+      candidate->answer_time = std::max(candidate->answer_time, path.get_liveness().get_acknowledged_request_time());
+  }
   const bool is_corrupt = path.get_reputation().is_corrupt() || has_recent_corruption(now, path);
   fetcher_.remove_sender(now, endpoint);
   if (!is_corrupt) return;

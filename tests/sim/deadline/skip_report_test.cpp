@@ -87,8 +87,7 @@ TEST(DelayedRecordTest, ViewersThatTheOnlyLiveSeederRefusesKeepReporting) {
   }
 }
 
-// Expected failure: a viewer probes its dead candidates in turn, and may need seconds to reach the live one again.
-TEST(DelayedRecordTest, KnownIssueViewersLoseTheOnlyLiveSeederOfALargerPool) {
+TEST(DelayedRecordTest, ViewersKeepTheOnlyLiveSeederOfALargerPool) {
   int late_count = 0;
   for (int seed = 1; seed <= kSeedCount; ++seed) {
     const SimulationResult result = simulate_scenario(fmt::format(R"(seed = {}
@@ -107,8 +106,7 @@ TEST(DelayedRecordTest, KnownIssueViewersLoseTheOnlyLiveSeederOfALargerPool) {
       late_count += std::ranges::adjacent_find(reports, follows_silence) != reports.end() ? 1 : 0;
     }
   }
-  EXPECT_LE(late_count, 20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+  EXPECT_EQ(late_count, 0);
 }
 
 }  // namespace

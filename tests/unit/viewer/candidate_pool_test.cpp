@@ -18,19 +18,40 @@ class CandidatePoolTest : public ViewerFixture {
     for (TimePoint now = kStartTime; now < kStartTime + 250s; now += 2500ms) {
       pool.send_probes(now, fetcher, 1, shortage);
       const Endpoint seeder = std::ranges::max(pool.get_candidates(), {}, &Candidate::probe_time).get_endpoint();
-      pool.add_welcome({.endpoint = seeder, .hello_time = now, .available_rate = available_rate}, {});
+      ConnectionOffer offer = make_offer(now, 1);
+      offer.endpoint = seeder;
+      offer.available_rate = available_rate;
+      pool.add_welcome(offer, {});
+      if (fetcher.get_paths().size() < 4 && available_rate > DataRate{}) fetcher.add_sender(now, offer, available_rate);
       probed_seeders.insert(seeder);
     }
+    while (!fetcher.get_paths().empty())
+      fetcher.remove_sender(kStartTime + 250s, Endpoint(fetcher.get_paths().back()->get_endpoint()), {});
     return probed_seeders.size();
   }
 };
 
-TEST_F(CandidatePoolTest, ViewerWithSessionsKeepsSixSparesWhileTheyAreUsable) {
+TEST_F(CandidatePoolTest, ViewerWithSessionsKeepsOnlyFourSendersAndTwoSparesWhileTheyAreUsable) {
   constexpr DataRate kRate = DataRate::from_mbps(50);
   EXPECT_EQ(count_probed_seeders(true, kRate), 6U);
   EXPECT_EQ(count_probed_seeders(true, {}), 40U);
-  EXPECT_EQ(count_probed_seeders(true, kRate, Shortage::kSenderCount), 40U);
+  EXPECT_EQ(count_probed_seeders(true, kRate, Shortage::kSenderCount), 6U);
   EXPECT_EQ(count_probed_seeders(false, kRate), 40U);
+}
+
+TEST_F(CandidatePoolTest, JoinOpensSixSessionsAndReplacesThoseThatDoNotAnswer) {
+  std::vector<Endpoint> seeders;
+  for (int index = 1; index <= 40; ++index) seeders.push_back(make_offer(kStartTime, index).endpoint);
+  CandidatePool pool(seeders, verifier, 1, true);
+  const auto is_probed = [](const Candidate& candidate) { return candidate.probe_time != kDistantPast; };
+  for (TimePoint now = kStartTime; now < kStartTime + 1s; now += 120ms)
+    pool.send_probes(now, fetcher, 7, Shortage::kRate);
+  EXPECT_EQ(std::ranges::count_if(pool.get_candidates(), is_probed), 6);
+  ConnectionOffer offer = make_offer(kStartTime, 1);
+  offer.endpoint = std::ranges::find_if(pool.get_candidates(), is_probed)->get_endpoint();
+  pool.add_welcome(offer, {});
+  pool.send_probes(kStartTime + 1s, fetcher, 7, Shortage::kRate);
+  EXPECT_EQ(std::ranges::count_if(pool.get_candidates(), is_probed), 11);
 }
 
 TEST_F(CandidatePoolTest, ViewersWithTheSameLongListProbeDifferentSeedersFirst) {

@@ -1,0 +1,44 @@
+# The loss of a site in a busy pool
+
+All figures are simulated, with one seed unless they say otherwise.
+
+## Problem
+
+With idle seeders, 200 viewers on the worst links lost their site and skipped 0 of 2,495 segments. With browsers charged at their
+measured cost, the same failure stopped every viewer of every site, although the remaining seeders needed only 58% of their CPUs. Traces of single viewers showed two causes.
+
+- **Handshakes.** A session costs as much as 0.85 s of a viewer's traffic. The failed site's viewers swept their candidates, and all others
+  opened further sessions because the takeover made a commit overdue. In one run that delayed the successor's first commit by 1.5 s.
+- **The rules for a CPU backlog.** Four silent senders that had reported a busy CPU looked like a stall of the pool. The viewer delayed its
+  polls, waited 400 ms longer for each, and took the first answer of its first replacement for the pool's return. It kept one working sender for 2.3 s.
+
+## Changes
+
+1,000 WebTransport viewers with up to 10% loss and 260 ms, 32 seeders of 0.062 cores in four sites at 43%, and a site that fails with the publisher. Each row adds to the last.
+
+| change | skipped, of about 14,000 | `recovery` violations | reassignment beyond the round trip, p99 |
+| --- | --- | --- | --- |
+| none | 4,382 | 967 | 1,213 ms |
+| [`SessionLimit`](join-sessions.md), with no new spare during a takeover or a failover | 2,125 | 160 | 1,014 ms |
+| `SiteMonitor` | 0 | 0 | 714 ms |
+
+`SiteMonitor` adds no exception to the rules for a backlog. It asks one question that they cannot: whether another site answered a message
+that left together with the polls. A later answer does not count, because the home link may have returned in between.
+
+Its first version measured the timeout from the latest unanswered sender. A viewer that had meanwhile taken a dead spare of the same site then never reached it.
+
+## Small caps
+
+`site_loss` at a scale of 0.25 and 24 s, seeds 1 to 4. The traces showed every seeder at 96% within a second, because of its peers' reservations.
+
+| build | skips | seeds that break `recovery` |
+| --- | --- | --- |
+| before | 13, 9, 4, 9 | 4 |
+| with the two changes above | 4, 6, 1, 3 | 4 |
+| and [one reserved copy among a seeder's peers](stream-catalog.md) | 1, 0, 0, 0 | 0 |
+
+## What failed
+
+In `site_loss_in_large_pool`, whose seeders have no `--site`, 3 or 4 of 1,660 viewers skip the segment that was open at the failure. They have 190 ms or more,
+and their oldest segment waits 1.3 s at a sender that serves other viewers' newer ones. I expected that serving by play time, as in a CPU backlog, would end that.
+It gave 2 skips instead of 3 there, and 2 instead of 1 with the small caps, so it is not kept. The pool is at 75%, so the 1.2 s until the takeover's segment has spread take 3.6 s to drain.

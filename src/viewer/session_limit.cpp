@@ -1,0 +1,92 @@
+#include "viewer/session_limit.h"
+
+#include <algorithm>
+
+#include "viewer/rate_shares.h"
+
+namespace braidcast {
+namespace {
+
+constexpr int kSpareCount = 2;
+// Once a stall outlasts a takeover, some spare must be a seeder that is not cut off together with the senders.
+constexpr int kStalledSpareCount = 6;
+constexpr Duration kHandshakeTimeout = 1s;
+
+// Unlike its offer, the session outlasts a switch of streams.
+bool has_open_session(TimePoint now, const Candidate& candidate) {
+  return ConnectionOffer{.hello_time = candidate.answer_time}.is_valid(now);
+}
+
+bool is_connecting(TimePoint now, const Candidate& candidate) {
+  return !has_open_session(now, candidate) && candidate.unanswered_probe_count > 0 &&
+         now - candidate.unanswered_time < kHandshakeTimeout;
+}
+
+bool has_usable_offer(TimePoint now, const Candidate& candidate, Shortage shortage) {
+  return has_open_session(now, candidate) && candidate.offer.available_rate >= kTokenRate &&
+         candidate.is_eligible(now, shortage);
+}
+
+}  // namespace
+
+SessionLimit::SessionLimit(TimePoint now, std::span<const Candidate> candidates, const ViewerFetcher& fetcher,
+                           Shortage shortage, bool is_routine)
+    : now_(now),
+      fetcher_(fetcher),
+      is_routine_(is_routine),
+      is_starved_(fetcher.is_playing() && shortage == Shortage::kRate) {
+  // A few bootstrap seeders must not keep a session with the whole audience.
+  const bool has_few_bootstrap_seeders =
+      2 * std::ranges::count_if(candidates, &Candidate::is_bootstrap) < std::ssize(candidates);
+  int sender_count = 0;
+  int useful_count = 0;
+  int local_count = 0;
+  std::vector<const Candidate*> spares;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.answer_time != kDistantPast || is_connecting(now, candidate))
+      probed_sites_.push_back(candidate.record.site);
+    const Path* path = fetcher.find_path(candidate.get_endpoint());
+    const bool is_spare = path == nullptr && has_usable_offer(now, candidate, shortage) &&
+                          !(candidate.is_bootstrap && has_few_bootstrap_seeders);
+    if (is_spare) spares.push_back(&candidate);
+    const bool is_sender = path != nullptr && !path->is_retiring();
+    sender_count += is_sender;
+    if (is_sender ? path->is_suspected() : !is_spare && !is_connecting(now, candidate)) continue;
+    ++useful_count;
+    local_count += !candidate.is_remote || candidate.record.site == kDefaultSite;
+  }
+  const int spare_count = fetcher.is_publication_stalled(now) ? kStalledSpareCount : kSpareCount;
+  sender_count = std::max<int>(sender_count, kMinSenderCount);
+  // After a failure, the whole audience's spares would compete with its senders for the seeders' CPU time.
+  const bool defers_spares = fetcher.get_state().subscription.has_played && !is_routine && spare_count == kSpareCount;
+  missing_count_ = sender_count + (defers_spares ? 0 : spare_count) - useful_count;
+  missing_local_count_ = sender_count - local_count;
+
+  // The first spare is local, for a sender's failure. The second is remote, for that of the whole site.
+  std::ranges::sort(spares, {}, [](const Candidate* each) { return std::pair(each->is_remote, each->tie_break); });
+  if (spares.size() > 1) std::swap(spares[1], spares.back());
+  spares.resize(std::min<std::size_t>(spares.size(), spare_count));
+  for (const Candidate* spare : spares) spares_.push_back(spare->get_endpoint());
+}
+
+bool SessionLimit::allows_probe(const Candidate& candidate) const {
+  if (is_starved_ || missing_count_ > 0) return true;
+  if (has_session(candidate)) return !is_routine_ || std::ranges::count(spares_, candidate.get_endpoint()) > 0;
+  // A bootstrap seeder has the default site until it answers.
+  const bool may_be_local = !candidate.is_remote || candidate.record.site == kDefaultSite;
+  return (missing_local_count_ > 0 && may_be_local) || std::ranges::count(probed_sites_, candidate.record.site) == 0;
+}
+
+void SessionLimit::record_probe(const Candidate& candidate) {
+  if (has_session(candidate)) return;
+  --missing_count_;
+  missing_local_count_ -= !candidate.is_remote || candidate.record.site == kDefaultSite;
+  probed_sites_.push_back(candidate.record.site);
+}
+
+bool SessionLimit::has_session(const Candidate& candidate) const {
+  return has_open_session(now_, candidate) || is_connecting(now_, candidate) ||
+         fetcher_.find_path(candidate.get_endpoint()) != nullptr;
+}
+
+}  // namespace braidcast

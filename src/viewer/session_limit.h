@@ -1,0 +1,33 @@
+#pragma once
+
+#include "viewer/candidate_pool.h"
+
+namespace braidcast {
+
+// Decides which candidates a viewer may probe if each new one costs its seeder a TLS handshake. Such a viewer keeps
+// sessions to its senders and to two spares, so that a failover needs no handshake, and opens another only in place of
+// one that is of no use. An instance serves one round of probes. See journal/join-sessions.md.
+class SessionLimit {
+ public:
+  // A routine round only keeps the spares' sessions alive, so that the surplus ones expire.
+  SessionLimit(TimePoint now, std::span<const Candidate> candidates, const ViewerFetcher& fetcher, Shortage shortage,
+               bool is_routine);
+
+  [[nodiscard]] bool allows_probe(const Candidate& candidate) const;
+  // Call before the candidate's `probe_time` changes.
+  void record_probe(const Candidate& candidate);
+
+ private:
+  [[nodiscard]] bool has_session(const Candidate& candidate) const;
+
+  TimePoint now_;
+  const ViewerFetcher& fetcher_;
+  bool is_routine_;
+  bool is_starved_;
+  int missing_count_ = 0;
+  int missing_local_count_ = 0;  // For senders in the nearest site.
+  std::vector<Endpoint> spares_;
+  std::vector<SiteId> probed_sites_{kDefaultSite};
+};
+
+}  // namespace braidcast

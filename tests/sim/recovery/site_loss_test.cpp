@@ -1,0 +1,59 @@
+// A site fails with the publisher, and its browsers must move to seeders for which each session costs a handshake.
+#include <fmt/core.h>
+
+#include "sim/support/simulation_fixture.h"
+
+namespace braidcast {
+namespace {
+
+SimulationResult simulate_sites(int viewer_count, std::string_view fault_keys) {
+  std::string toml_text = fmt::format(R"(duration_s = 17
+      stream = {{keyframe_interval_s = 2}}
+      publisher = {{standby = true, site = "east", standby_site = "west"}}
+      sites = {{rtt_ms = 40}}
+      faults = [{{at_s = 12.4, {}}}])",
+                                      fault_keys);
+  for (const char* site : {"east", "west", "north", "south"}) {
+    toml_text += fmt::format(R"(
+        [[seeders]]
+        name = "{0}_edge"
+        site = "{0}"
+        count = 5
+        upload_cap_mbps = 400
+        cpu_cores = 0.05
+        [[viewers]]
+        name = "{0}_home"
+        site = "{0}"
+        count = {1}
+        join_s = [0, 8]
+        transport = "webtransport"
+        loss_percent = [0, 10]
+        rtt_ms = [20, 260])",
+                             site, viewer_count);
+  }
+  return simulate_scenario(toml_text);
+}
+
+TEST(SiteLossTest, BrowsersOfABusyPoolSkipNothing) {
+  const Report report = simulate_sites(120, R"(action = "kill", target = "east")").report;
+  EXPECT_GT(report.diagnostics.at("cpu/timeline/00011/utilization"), 0.35);
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
+// The loss of a site would remove all four.
+TEST(SiteLossTest, OutageOfTheHomeLinkOrOfThePublisherRemovesNoSite) {
+  for (const char* fault_keys : {R"(action = "partition", target = "east_home", count = "all", duration_s = 1.2)",
+                                 R"(action = "kill", target = "publisher")"}) {
+    const SimulationResult result = simulate_sites(20, fault_keys);
+    for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer) {
+      const auto is_removal = [](const auto& event) {
+        return !event.second.is_added && event.first > 12'400ms && event.first < 15s;
+      };
+      EXPECT_LT(std::ranges::count_if(result.find_events<SenderEvent>(viewer), is_removal), 4) << fault_keys;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace braidcast
