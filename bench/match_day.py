@@ -69,8 +69,9 @@ def main() -> None:
         scenario_path = Path(directory) / SCENARIO_PATH.name
         scenario_path.write_text(format_scenario(resize_scenario(arguments)))
         report_path = arguments.report or Path(directory) / "report.json"
-        status = subprocess.run([arguments.braidcast.resolve(), "sim", scenario_path, "--report", report_path,
-                                 "--threads", str(arguments.threads)], stdout=subprocess.DEVNULL, check=False).returncode
+        command = [arguments.braidcast.resolve(), "sim", scenario_path, "--report", report_path,
+                   "--threads", str(arguments.threads)]
+        status = subprocess.run(command, stdout=subprocess.DEVNULL, check=False).returncode
         if status in (0, 1):
             print_totals(json.loads(report_path.read_text()))
     sys.exit(status)

@@ -41,3 +41,8 @@ The seeders now make the copies that the publisher made. With caps of 25 Mbit/s 
 
 `lab` agreed at 80%, on two saturated cores: 3.1 copies per site, three holders outside any site, and 16 skips. A higher threshold for gateways than four times the stream's rate
 would avoid that, but would also ignore `--site` for small seeders with room to spare. The utilization must include the copies.
+
+## Remote senders of a new viewer
+
+A new viewer chooses its senders before it knows all near seeders, and replaced a remote one with a probability of 30% per probe. It now does so at the first better near offer.
+With four seeders in each of three sites, the remote share of the first 10 s fell from 9.9 to 7.7%, as the mean of eight seeds. Four of those had exceeded 10%, and none does now.

@@ -210,7 +210,15 @@ void SenderSelector::improve_senders(TimePoint now, const SenderRanking& ranking
   if (has_hysteresis && !is_short && !random_.draw_bernoulli(kReplacementProbability)) {
     // Otherwise a new seeder would wait for seconds for its first viewers. It ceases to be idle before many have moved.
     const Candidate* candidate = senders_.find_best_candidate(now, ranking);
-    if (candidate == nullptr || candidate->offer.load.utilization > kIdleUtilization) return;
+    // A new viewer also takes remote senders before it knows all near ones.
+    const auto is_remote = [&](const Path* path) {
+      const Candidate* sender = senders_.get_pool().find_candidate(path->get_endpoint());
+      return sender != nullptr && sender->is_remote;
+    };
+    if (candidate == nullptr ||
+        (candidate->offer.load.utilization > kIdleUtilization &&
+         (candidate->is_remote || std::ranges::none_of(senders_.list_active_paths(), is_remote))))
+      return;
   }
   if (has_hysteresis &&
       !std::ranges::all_of(state_.paths, [](const auto& path) { return path->is_open() && !path->is_retiring(); })) {

@@ -60,7 +60,8 @@ TimePoint SiteMonitor::compute_loss_time(SiteId site) const {
   for (const auto& path : senders_.get_state().paths) {
     const std::optional<SiteId> path_site = find_site(*path);
     if (path_site == site) {
-      if (!path->is_open()) continue;  // A replacement in the same site must not restart the timeout.
+      // A replacement in the same site must not restart the timeout. A switch of streams keeps the grant.
+      if (!path->is_open() && !path->get_grant().was_granted()) continue;
       if (path->get_unanswered_time() == kNever || path->is_saturated() || senders_.get_state().is_answer_queued(*path))
         return kNever;
       ++sender_count;

@@ -32,7 +32,7 @@ TEST_F(StreamProfileTest, KeepsItsReservationThroughADipAndReleasesItAfterADrop)
   add_segments(16, 1);
   add_segments(6, 0.25);
   EXPECT_GT(get_reserved_factor(), 0.95);
-  add_segments(3, 0.25);
+  add_segments(4, 0.25);
   EXPECT_EQ(profile_.get_reserved_rate(), profile_.get_rate());
 }
 

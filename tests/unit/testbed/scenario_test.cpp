@@ -28,6 +28,7 @@ Scenario parse_extended_scenario(std::string_view lines) {
 TEST(ScenarioTest, LoadsEveryProjectScenario) {
   int scenario_count = 0;
   for (const auto& entry : std::filesystem::directory_iterator(BRAIDCAST_SOURCE_DIRECTORY "/scenarios")) {
+    if (entry.is_directory()) continue;
     EXPECT_EQ(load_scenario(entry.path()).name, entry.path().stem());
     ++scenario_count;
   }
