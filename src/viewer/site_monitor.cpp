@@ -78,7 +78,9 @@ TimePoint SiteMonitor::compute_loss_time(SiteId site) const {
   // A much later answer shows only that the home link has returned.
   const bool was_link_up =
       other_answer_time >= poll_time - kTimerMargin && other_answer_time <= poll_time + kPollTimeout + kTimerMargin;
-  return sender_count >= kMinSilentSenderCount && was_link_up ? loss_time : kNever;
+  // Two TCP connections may well wait for retransmissions at once.
+  const int min_count = senders_.get_state().has_reliable_senders ? kMinSenderCount : kMinSilentSenderCount;
+  return sender_count >= min_count && was_link_up ? loss_time : kNever;
 }
 
 void SiteMonitor::remove_site(TimePoint now, SiteId site) {

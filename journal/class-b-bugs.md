@@ -1,0 +1,36 @@
+# Broken promises of time: what remains, and why
+
+Version 0.3.0 had 24 recorded bugs that break a promise of time or stop a viewer or a stream. Each row that is not fixed has an expected failure, which
+[known-issues.md](../docs/known-issues.md) describes. A **bound** is a calculation. "Not attempted" refers to the work on 0.4.0.
+
+| bug | state | attempt or bound |
+| --- | --- | --- |
+| The publisher returns near a deadline | Open | The checker's bound assumes that publication takes no time. It takes about 100 ms, and a pool at utilization u needs u seconds to give all viewers one segment. [Six attempts](load-shedding.md#not-solved-the-backlog-of-a-publisher) and [waiting jobs](bugs/late-publisher.md). Not attempted. |
+| A live delay of 2 or 3 s, narrow links, and a slow stream on one | Open | [Too few repair rounds](bugs/recovery-with-few-rounds.md). |
+| Small caps | Reduced | A site's loss with caps of 25 Mbit/s [is fixed](site-loss.md#small-caps). With caps of 1 Mbit/s, eight senders deliver about 6 Mbit/s, which successive large segments need too. |
+| Most seeders' uplinks fall | Open | [Reduced earlier](bugs/recovery-with-few-rounds.md). Not attempted. |
+| A half-isolated pool restarts; a second failure in a split; late reports in splits | Open | Not attempted. |
+| A busy pool stalls or restarts | Open | [Nine fixes and six failures](bugs/busy-pool-fault-before-a-segment.md). Not attempted. |
+| The same with browsers | Open | Four handshakes cost 3.4 s of a viewer's traffic, so a pool at 80% does nothing else for 2.7 s. Simulated at 89%, the handshakes also delayed replication, and a segment was never published. Fewer spares change nothing there: 3,123 violations against 3,102. Viewers without loss never drop a backlog; changing that was not tried. |
+| A site's failure leaves a full pool | Reduced | [Fixed for a pool that the handshakes filled](site-loss.md). Serving by play time gained nothing at 75 to 80% of the caps. |
+| Restoration needs most of a link; a long or slow restart | Open | [Seven attempts](replication.md). Not attempted. |
+| Cut-off seeders lower the quorum | Open | Bound: the publisher observes the same silence from a failed seeder, and waiting for that one would stop the stream. |
+| A stalled output delays reports | Open | [Written bytes cannot be recalled](bugs/stalled-output.md), so a begun segment's outcome waits for its reader. Not attempted. |
+| Late reports with one seeder left | Reduced | [0 to 3 of 160 viewers](bugs/late-report-with-one-seeder-left.md). |
+| Viewers that lack CPU time | Open | [Traced](bugs/simultaneous-start-skips.md). Not attempted. |
+| An uplink queue of 5 s; an uplink for one copy | Open | Not attempted. |
+| A publisher near its CPU limit never catches up | Fixed | [It needs 6.6 s](bugs/publisher-near-its-cpu-limit.md), which an expected failure still records. |
+| A viewer waits beside free capacity | Fixed | [Each retry also probes a larger seeder](full-pool-admission.md). |
+| Browsers after long outages, or with one live seeder of 60 | Open for WebTransport alone | Chromium permits about 12 failed handshakes in 30 s. |
+
+## Searches
+
+Fresh seeds from 7740001, simulated, before and after the changes of [site-loss.md](site-loss.md), the median rate and the publisher's feed limit. The second build also
+has other work, such as short segments.
+
+| `--ranges` | scenarios | break `recovery` | skipped |
+| --- | --- | --- | --- |
+| `hostile` | 40 | 3 and 2 | 11,134 of 73,194 and 11,206 of 73,208 |
+| `sites` | 10 | 0 and 0 | 136 of about 17,750 in both |
+
+These samples are too small to show a difference. Neither range draws browsers on seeders with a finite CPU, which is why neither had found the collapse after a site's loss.
