@@ -19,6 +19,9 @@ None of those was kept. A count of the datagrams by type then showed 2,100 revoc
 | Revocation queries go only to responsive publishers. Seeders leave their feed after 500 ms of late replies. The publisher halves its feeds while heartbeats wait. | 500 datagrams a second while it is behind. Relays add up to 4,000. Commits are timely from the 18th second. |
 | A seeder whose own round trip shows the queue relays nothing. | No relays. Commits are timely from the 17th second, 6.6 s after the pause. |
 
+Waiting for the first reply before any query delayed every seeder's start, and so some viewers'. Stopping them only after 1 s of silence
+left the publisher behind at the end of the test. They now stop after 250 ms.
+
 **What remains.** The pause leaves at least 2,500 heartbeats, which drain at 870 a second, and each seeder then needs a new cookie. The test's 1.6 s
 would need a longer heartbeat interval than the publisher's liveness timeout allows.
 

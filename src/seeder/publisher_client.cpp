@@ -300,6 +300,11 @@ std::vector<Endpoint> PublisherClient::list_responsive_publishers(TimePoint now)
   return publishers;
 }
 
+bool PublisherClient::is_publisher_silent(TimePoint now, const Endpoint& publisher) const {
+  const auto route = std::ranges::find(routes_, publisher, &Route::publisher);
+  return route != routes_.end() && route->session.get_silence(now) > kFastHeartbeatInterval;
+}
+
 bool PublisherClient::has_session(std::uint64_t session_id) const {
   return std::ranges::any_of(routes_, [&](const Route& route) { return route.session.get_session_id() == session_id; });
 }

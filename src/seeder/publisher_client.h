@@ -79,6 +79,8 @@ class PublisherClient {
   [[nodiscard]] SiteId get_site() const { return state_.site; }
   [[nodiscard]] PoolTag get_pool_tag() const { return state_.pool_tag; }
   [[nodiscard]] std::vector<Endpoint> list_responsive_publishers(TimePoint now) const;
+  // Whether heartbeats to `publisher` have gone unanswered for over kFastHeartbeatInterval.
+  [[nodiscard]] bool is_publisher_silent(TimePoint now, const Endpoint& publisher) const;
   [[nodiscard]] bool has_session(std::uint64_t session_id) const;
   // Whether a configured publisher has this address, or answers from it.
   [[nodiscard]] bool is_publisher(const Endpoint& endpoint) const;

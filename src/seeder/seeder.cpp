@@ -214,8 +214,11 @@ std::vector<Endpoint> Seeder::list_revocation_sources(TimePoint now) const {
   std::vector<Endpoint> sources;
   if (find_registered_replica(now) == nullptr) sources = catalog_exchange_.list_contacts();
   // Only heartbeats go to a silent publisher, because they back off. A large pool's queries would keep its queue full.
-  if (Replica* replica = replicas_.find_replica(kDefaultStream))
-    std::ranges::copy(replica->get_publisher_client().list_responsive_publishers(now), std::back_inserter(sources));
+  Replica* replica = replicas_.find_replica(kDefaultStream);
+  for (const Endpoint& publisher : config_.publishers) {
+    if (replica == nullptr || !replica->get_publisher_client().is_publisher_silent(now, publisher))
+      sources.push_back(publisher);
+  }
   sources.insert(sources.end(), config_.peers.begin(), config_.peers.end());
   return sources;
 }
