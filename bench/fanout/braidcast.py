@@ -24,7 +24,8 @@ def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_
     arguments = testbed.arguments
     executable = get_braidcast_path(arguments)
     pool = Pool(testbed, testbed.server, executable, SERVER_HOST, time.monotonic() + STARTUP_TIME_S,
-                testbed.client_cores, uses_websocket)
+                testbed.client_cores, uses_websocket,
+                publish_arguments=arguments.publish_arguments)
     seed_arguments = BACKEND_ARGUMENTS[arguments.backend] + arguments.seed_arguments
     for port, cores in enumerate(core_sets, FIRST_METRICS_PORT):
         pool.start_seeder(SERVER_HOST, upload_cap_mbps, len(cores), cores,

@@ -14,7 +14,8 @@ STARTUP_TIME_S = 2  # For seeders to register.
 
 class Pool:
     def __init__(self, sandbox: Sandbox, namespace: Namespace, executable: Path, host: str, start_s: float,
-                 publisher_cores: Sequence[int] = (), uses_websocket: bool = False) -> None:
+                 publisher_cores: Sequence[int] = (), uses_websocket: bool = False,
+                 publish_arguments: Sequence[str] = ()) -> None:
         self._uses_websocket = uses_websocket
         self._sandbox = sandbox
         self._namespace = namespace
@@ -32,8 +33,8 @@ class Pool:
                         "-out", self._certificate_path)
         source = start_source(sandbox, namespace, start_s, cores=publisher_cores)
         options = format_options(key=self.key_directory / "publisher.key", listen=self._publisher_endpoint, input="-")
-        sandbox.start_process(namespace, [executable, "publish", *options], stdin=source.popen.stdout,
-                              cores=publisher_cores)
+        sandbox.start_process(namespace, [executable, "publish", *options, *publish_arguments],
+                              stdin=source.popen.stdout, cores=publisher_cores)
 
     def start_seeder(self, host: str, upload_cap_mbps: float = 100, thread_count: int = 1,
                      cores: Sequence[int] = (), extra_arguments: Sequence[str] = ()) -> Process:
