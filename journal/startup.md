@@ -66,6 +66,18 @@ The bound on the clean link is about 175 ms: three round trips, and 85 ms for 53
 stream ends it is 0, so all of it is the last segment, which waits for a standby's better copy. That hold was kept, since playing a short copy early can lose media.
 Joins have no lead, because existing programs rely on segments that are due when they arrive.
 
+In `fifty_streams`, simulated with seed 5102, the crowd's 111 switches took 569 and 1,780 ms, and nothing was skipped.
+
+## A switch that never started
+
+On real processes, one of 325 switches in `fifty_streams` never played, and logged nothing. About 19,000 simulated switches around the same failure, and 2,400 on
+real processes at a lower bitrate, all started. The guesses were the admission limit, the takeover's epochs and seeders without CPU time.
+
+The simulator with the same seed showed that all four senders of that viewer were in the failed site. Reading the eviction then gave a cycle. A viewer that
+believes its link to be buffering waits for an overdue answer until a later datagram overtakes it, and only media and a Status counted. It adds no sender while its
+present ones are opening, and the emergency sender is only for a playing viewer. A fade of 2 s before the failure reproduces that in the simulator. The real run recorded no such
+state, so this cause is inferred for it. A Welcome now counts too, since it entered the queue after its Hello was sent.
+
 ## The native clients
 
 | question | built | why |

@@ -54,6 +54,23 @@ TEST(SeveralStreamsTest, PacedViewerPlaysWithinThreeTenthsOfASecondOfASwitch) {
   EXPECT_LE(report.diagnostics.at("first_played_segment_ms/broken/switch/p50"), 300);
 }
 
+// After the fade, a viewer presumes that its senders' answers wait in the queue of its link.
+TEST(SeveralStreamsTest, SwitchAfterAFadeReplacesSendersThatHaveAllFailed) {
+  const Report report = simulate_scenario(R"(duration_s = 25
+      stream = {keyframe_interval_s = 2}
+      sites = {rtt_ms = 40}
+      streams = [{name = "match", count = 2, site = "west"}]
+      seeders = [{name = "e", site = "east", count = 4, upload_cap_mbps = 200},
+                 {name = "w", site = "west", count = 4, upload_cap_mbps = 200}]
+      viewers = [{name = "home", count = 24, streams = "match1", site = "east", rtt_ms = 40, queue_ms = 2000}]
+      faults = [{at_s = 8, action = "set_link", target = "home", downlink_mbps = 2.5, duration_s = 2},
+                {at_s = 16, action = "kill", target = "east"},
+                {at_s = 16.01, action = "switch", target = "home", stream = "match2", spread_s = 0.2}])")
+                            .report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_LT(report.diagnostics.at("switch_to_first_segment_ms/max"), 2000);
+}
+
 TEST(SeveralStreamsTest, PrerollWithoutItsKeyframeViolatesIntegrity) {
   const auto drop_keyframe = [](const PlayedEvent& event) {
     const bool is_dropped = event.is_preroll && event.segment.commit.flags.starts_with_keyframe;
