@@ -31,7 +31,22 @@ Timing the replicas' calls was rejected, because that omits the kernel's receive
 | An arena that keeps parts for 4 s | 139, 139, 136 | 188, 166, 166 |
 
 The small arena held 44 parts of about 350 a second, and copying them again led the profile. The second row also has other changes and another machine load, so the rise
-with one stream is unexplained. The target of 10% is missed. Untried: letting the kernel copy the bursts of small streams.
+with one stream is unexplained. That arena still emptied itself at once, and so copied the live parts again.
+
+`PartCopies` keeps two generations and discards only the older, so each part is copied once. The benchmark now measures the idle cost before and after the viewers.
+These runs alternate, with 3,000 viewers on four seeders that share two cores of a busy machine. Nothing was skipped.
+
+| microseconds per viewer-second | 1 stream | 50 streams |
+| --- | --- | --- |
+| A zero-copy arena of 4 MiB | 93, 87, 87 | 229, 165, 194 |
+| Two generations of up to 32 MiB | 93, 77, 85 | 80, 140, 67 |
+
+One stream costs no more, so the earlier rise was probably the machine's load. With 50, the medians differ by -6% and the means by 13%. The method cannot resolve 10%: the viewers' 0.25 cores
+are the difference from an idle load of 0.7, which varied by up to 0.12 within a run, or 40 microseconds.
+
+A profile with only 800 viewers on three seeders shows what remains: the first copy of a part and its fresh pages, about 0.3 ms for each second of a watched stream.
+That is 55 microseconds a viewer there, and by calculation 4 for a thread with 4,000 viewers. Letting the kernel copy the bursts of streams with under five viewers would save
+about half of it in the first case and nothing in the second, so it was not built.
 
 ## After the loss of a site
 
@@ -42,4 +57,8 @@ with one stream is unexplained. The target of 10% is missed. Untried: letting th
 | And reservations that add up to one copy | 74 | 14 | |
 
 The substitutes did not help the large pool and were removed; the other two were not measured without them. `recovery` still fails in one and in three of the four seeds.
+Seed 7079 still breaks `recovery`, with 26 skips of 1,246, when the publishers' site pauses. Viewers and copies then take 75% of the remaining caps, of which the checker counts only the viewers' 34%.
+With caps of 55 instead of 46 Mbit/s it passes with 3 skips, with 90 it has none, and with the publishers in another site it has 1. A successor publishes the open segment again,
+and seeders cannot reuse its parts as viewers do, so the copies' backlog is 1.8 s and precedes the viewers'. Untried: feeding all seeders of the publisher's own site, which it does not know.
+
 In the large pool, most seeders hold the successor's first segment 0.2 to 0.5 s after its commit, which suggests the mesh's hops.
