@@ -19,6 +19,9 @@ failed before, because a seeder that still lost packets then had no alert. So th
 report selects its name: `BraidcastSeederLinkLossy` with evidence from the last 30 s, and otherwise `BraidcastSeederAvoided`, which is true in both histories.
 In one run on real processes, with 8%, 15% and 30% loss at one of six seeders, the loss alert ended 16 to 21 s after the repair, and the other by 31 s.
 
+`check_alerts.py` passed two of three runs on a busy machine. In the third, the alert for 30% loss began late and still fired 45 s after the repair. Three further pools showed the likely reason: once
+viewers have left, one report weighs 1/13, so that loss reads as 0.6 to 10%, and the alert's end depends on when viewers return.
+
 ## A `nice` process inflated the load
 
 /proc/stat shows 3 user, 26 nice and 57 system ticks both for seeders at 43% beside a `nice` process with 19 ticks of system calls, and for seeders

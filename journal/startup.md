@@ -78,6 +78,15 @@ believes its link to be buffering waits for an overdue answer until a later data
 present ones are opening, and the emergency sender is only for a playing viewer. A fade of 2 s before the failure reproduces that in the simulator. The real run recorded no such
 state, so this cause is inferred for it. A Welcome now counts too, since it entered the queue after its Hello was sent.
 
+| real processes, `fifty_streams` | cores | skipped | switch, median and p99 |
+| --- | --- | --- | --- |
+| Seed 5201 | 8 | 0 of 16,019 | 961, 2,436 |
+| 5202 | 8 | 2 of 16,055, before the faults, with a process delay of 526 ms | 728, 1,691 |
+| 5203 | 8 | 20 of 16,077, all by the viewer that never started | 714, 2,047 |
+| 5204 to 5206, with that fix | 6 | See [streams.md](../docs/streams.md#a-crowd-during-the-loss-of-a-site). | |
+
+Other work kept all cores busy. The real runs' medians are 90 to 400 ms above the simulated one, apart from the overloaded last; a run on an idle machine is missing.
+
 ## The native clients
 
 | question | built | why |
