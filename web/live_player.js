@@ -25,6 +25,8 @@ const SEEK_DURATION = 0.08;
 const FAST_JOIN_DURATION = 1;
 const JOIN_BUFFER_DURATION = 0.8;
 const MAX_JOIN_LATENESS = 3;
+const MAX_SEEK_ERROR = 0.5;
+const MAX_SEEK_RETRY_COUNT = 2;
 const PROGRESS_TIMEOUT = 0.7;
 // Without progress although the media is there.
 const STALL_TIMEOUT = 4;
@@ -60,6 +62,7 @@ export class LivePlayer {
   #isJoining = false; // It has started behind the live position, and has not reached that.
   #hasUserPaused = false;
   #appliedRate = 1;
+  #seekRetryCount = 0;
   #position = 0; // The latest of the element.
   #progressTime = -Infinity;
   #stallTime = Infinity;
@@ -242,10 +245,22 @@ export class LivePlayer {
     }
   }
 
+  // WebKitGTK can end a seek near the end of its buffer. That of a new MediaSource is usually exact.
+  #verifySeek() {
+    const { isSeeking, requestedPosition, requestTime } = this.#writer;
+    const elapsedTime = readClock() - requestTime;
+    if (isSeeking || !(elapsedTime < 1) || this.#seekRetryCount >= MAX_SEEK_RETRY_COUNT) return;
+    if (this.#video.currentTime < requestedPosition + elapsedTime * this.#video.playbackRate + MAX_SEEK_ERROR) return;
+    ++this.#seekRetryCount;
+    this.#position = requestedPosition;
+    this.#startWriter();
+  }
+
   /** @param {number} position */
   #seekTo(position) {
     const livePosition = Math.min(this.#livePosition + SEEK_DURATION, this.#timeline.end);
     this.#isJoining = false;
+    this.#seekRetryCount = 0;
     this.isReplaying = position < livePosition - MAX_LATENESS;
     this.#position = Math.max(this.#timeline.start, this.isReplaying ? position : livePosition);
     this.#stallTime = Infinity;
@@ -294,6 +309,7 @@ export class LivePlayer {
 
   #controlPlayback() {
     if (this.#timeline.end === 0) return;
+    if (this.#writer) this.#verifySeek();
     if (this.#writer) this.#recordProgress();
     if (!this.#writer) this.#resumePlayback();
     else if (this.#phase !== 'started') this.#startWhenDue();

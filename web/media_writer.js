@@ -32,9 +32,13 @@ export class MediaWriter {
   #audioReader = null;
   /** @type {number | null} */
   #pendingPosition = null; // The element gets it once its buffers have no other media.
+  // The element seeks after the first append, since WebKitGTK can deadlock otherwise. But it would then show a lead-in.
+  #hasLeadIn = false;
+  #hasAppended = false; // Since the latest seek.
   #isClearing = false;
   #removalTime = 0;
-  requestedPosition = NaN; // Of the latest seek.
+  requestedPosition = NaN; // This and the next are of the latest seek.
+  requestTime = NaN; // In seconds of performance.now.
   tracks;
 
   /**
@@ -86,6 +90,8 @@ export class MediaWriter {
     const keyframe = this.tracks.hasVideo ? this.#timeline.findKeyframe(position) : undefined;
     // Rounding must not select the picture before a keyframe.
     this.#pendingPosition = this.#removalTime = Math.max(position, (keyframe?.time ?? 0) + 0.001);
+    this.#hasAppended = false;
+    this.#hasLeadIn = Boolean(keyframe?.lead_in);
     this.#videoReader = keyframe && new VideoReader(keyframe);
     const audioTime = Math.max(0, Math.min(this.#pendingPosition - AUDIO_PREROLL, keyframe?.time ?? Infinity));
     this.#audioReader = this.tracks.hasAudio ? new AudioReader(this.#timeline, this.#audioSelector, audioTime) : null;
@@ -110,8 +116,7 @@ export class MediaWriter {
     const endTime = isPaused ? 0 : Math.floor(position) + WRITE_DURATION;
     const requiredAudioTime = isWaiting || this.audioTime < position + MIN_AUDIO_DURATION ? position + FILLED_AUDIO_DURATION : 0;
     this.#applyPendingPosition();
-    // The element would otherwise show a picture from before the position.
-    const videoEndTime = this.#pendingPosition === null ? endTime : -Infinity;
+    const videoEndTime = this.#pendingPosition !== null && this.#hasLeadIn ? -Infinity : endTime;
     const samples = { video: this.#videoReader?.readSamples(videoEndTime), audio: this.#audioReader?.readSamples(endTime, requiredAudioTime) };
     if (this.#appendSamples(samples)) this.#maintainBuffers();
   }
@@ -141,14 +146,17 @@ export class MediaWriter {
       }
     }
     for (const name of names) this.#buffers[name].appendSamples(samples[name]);
+    this.#hasAppended = true;
     return true;
   }
 
   #applyPendingPosition() {
     const timeline = this.#timeline;
     if (this.#source.readyState === 'open') this.#source.setLiveSeekableRange(timeline.start, Math.max(timeline.start, timeline.end, this.position));
-    if (this.#pendingPosition !== null && this.#video.readyState >= HTMLMediaElement.HAVE_METADATA) {
+    const canSeek = this.#video.readyState >= HTMLMediaElement.HAVE_METADATA && (this.#hasLeadIn || (this.#isIdle && this.#hasAppended));
+    if (this.#pendingPosition !== null && canSeek) {
       this.#video.currentTime = this.requestedPosition = this.#pendingPosition;
+      this.requestTime = performance.now() / 1000;
       this.#pendingPosition = null;
     }
   }

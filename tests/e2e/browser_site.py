@@ -4,6 +4,7 @@ import http.server
 import json
 import os
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -97,9 +98,10 @@ class Site(http.server.ThreadingHTTPServer):
             command = ["chromium", *(f"--{flag}" for flag in flags), url]
         elif kind == "webkit":
             [executable] = Path("/usr/lib").glob("*/webkit2gtk-4.1/MiniBrowser")
-            command = ["env", f"HOME={profile_directory}", "WEBKIT_DISABLE_COMPOSITING_MODE=1",
-                       "GST_PLUGIN_FEATURE_RANK=fakeaudiosink:MAX", "xvfb-run", "-a", executable,
-                       "--features=+ManagedMediaSource", "--autoplay-policy=allow-without-sound", url]
+            display = self.deployment.start_process("display", ["Xvfb", "-displayfd", 1], stdout=subprocess.PIPE)
+            command = ["env", f"HOME={profile_directory}", f"DISPLAY=:{int(display.stdout.readline())}",
+                       "WEBKIT_DISABLE_COMPOSITING_MODE=1", executable, "--features=+ManagedMediaSource",
+                       "--autoplay-policy=allow", url]  # Without a sound device, GStreamer unmutes the element.
         else:
             (profile_directory / "user.js").write_text("".join(
                 f'user_pref("{name}", {json.dumps(value)});\n' for name, value in FIREFOX_PREFERENCES.items()))

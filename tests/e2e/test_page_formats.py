@@ -2,6 +2,7 @@
 import itertools
 import json
 import socket
+import statistics
 import subprocess
 import time
 
@@ -11,8 +12,8 @@ from broadcast_clip import write_broadcast_clip
 from browser_site import start_websocket_seeder
 from players import start_nginx, start_server_viewer
 from processes import allocate_address, allocate_port, wait_until
-from streams import FFMPEG
-from test_page_states import PLAYLIST_HEADER, play_until_stall, write_media_segments
+from streams import FFMPEG, make_encoder_command
+from test_page_states import EMBED_SCRIPT, PLAYLIST_HEADER, play_until_stall, write_media_segments
 
 
 def write_intra_refresh_clip(site):
@@ -90,3 +91,21 @@ def test_other_browser_changes_the_commentary_replays_and_returns(deployment, si
     assert [track["language"] for track in tracks["audio"] if track["is_selected"]] == ["spa"]
     assert tracks["captions"] == [{"id": "CC1", "is_selected": True}]
     assert browser.read_events("scte35") and not browser.read_events("video_error")
+
+
+def test_page_follows_an_automatic_delay_with_short_segments(deployment, site, browser):
+    path = deployment.directory / "clip.ts"
+    subprocess.run([*make_encoder_command(60, "128x72"), "-g", "50", "-pes_payload_size", "0", path], check=True)
+    deployment.start_seeders(4)
+    deployment.start_publisher(path, "--segment-duration-ms", 100).wait_for_events("published", 30)
+    site.write_config(deployment.get_seeder_addresses(), "--live-delay-ms", "auto")
+    browser.get(site.url + "page.css")
+    browser.execute_async_script(EMBED_SCRIPT, deployment.token_path.read_text().strip())
+    browser.execute_script("""window.samples = [];
+        player.addEventListener('live_delay', ({ detail }) => (window.liveDelayMs = detail.live_delay_ms));
+        player.addEventListener('programtime', ({ detail }) => (
+          samples.push([Date.now() - detail.program_time_ms, window.liveDelayMs])));""")
+    wait_until(lambda: browser.execute_script("return samples.length") > 125, "25 s of playback", 40)
+    delays_ms, live_delays_ms = zip(*browser.execute_script("return samples.slice(-25)"))
+    assert statistics.median(live_delays_ms) < 2000
+    assert statistics.median(delays_ms) == pytest.approx(statistics.median(live_delays_ms), abs=150)
