@@ -13,7 +13,7 @@ const REMOVAL_INTERVAL = 2;
 // When the element has less audio than the first, silence fills it up to the second.
 const MIN_AUDIO_DURATION = 0.1;
 const FILLED_AUDIO_DURATION = 0.5;
-// An audio decoder needs the frames before the first one that is heard. WebKit also needs them from the video's keyframe.
+// An audio decoder needs the frames before the first one that is heard. It starts with the video decoder if that is earlier.
 const AUDIO_PREROLL = 0.1;
 const MAX_UNSHOWN_FRAME_COUNT = 12;
 

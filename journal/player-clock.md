@@ -1,0 +1,48 @@
+# The player's clock, and the start
+
+The page used to get each segment 200 ms before its deadline and steer by its buffer's level. It moved 1.8 to 2.0 s after navigation, was 4.25 s behind, and with long
+audio PES packets changed its rate every 3 s. Figures are from real processes on one busy machine, by `tests/e2e/measure_page_timing.py`: Chromium, 30 ms, 50 Mbit/s,
+keyframes 2 s apart. Each row is one run, and the old page was not run again beside it.
+
+## The clock
+
+Each segment comes with its presentation time. The live position is the median offset of the last 8 s between ingest times and timestamps, plus the latest live delay.
+So jitter at the publisher moves no fan, all fans agree, and a change of the delay applies at once. The buffer's level is not an input.
+
+A source that delivers just in time, as `watch --http` does, needs a margin: the longest part of a segment that cannot be played before the next arrives, over 30 s.
+The same formula covers both, as the larger of the two delays.
+
+A fixed lead of 150 ms kept the default under 4 s, and would have taken a quarter of an automatic delay's reserve. It is 4% of the delay now. With segments of 100 ms and
+`auto` on loopback, four runs had medians of 432 to 504 ms from the publisher's input to the element's position, at live delays of 400 to 480 ms.
+
+## The start
+
+| step | motion after navigation, ms | after a switch, ms | longest wait in the next 2 s, ms |
+| --- | --- | --- | --- |
+| Early release, starting at the live position (8 visits) | 1,294 (908 to 1,923) | 417 (339 to 544) | 424 |
+| Starting with the first segment, and catching up by the rate (10 visits) | 846 (798 to 980) | 350 (304 to 376) | 67 |
+
+The second row also preloads `braidcast.json`, which saved nothing visible: `viewer.wasm` arrives later. Wrong guess: that loading the page dominated. The viewer starts
+after 190 ms, and has sessions after 390 ms. The first segment is complete after 750 ms, and each further one takes 430 ms, which is 10 Mbit/s of the link's 50. The live
+position lies in the first, second or third, which gave the three clusters of the first row. **The 0.8 s target is missed by 50 ms.** What remains is in the handshakes and the
+viewer's initial rate.
+
+A jump to the live position instead of the faster rate was not built, because it decodes up to 2 s of pictures during a freeze. A join whose first segment takes over a
+second still waits for the live position, since its link may not outrun the stream.
+
+## WebKitGTK
+
+With ManagedMediaSource in 2.50, each of these showed in the first runs.
+
+| observation | change |
+| --- | --- |
+| Each change of the rate stalls for about 150 ms, so a controller with two steps oscillated. | One rate per correction. The tolerance doubles if the error returns within a second. |
+| A seek before the first append deadlocked in GStreamer, in 3 of 4 runs in a row. | The element seeks after the first append, except before a lead-in. |
+| A seek to the live position ended at the end of the buffer, and stalled. | Such a seek is repeated with a new MediaSource. Checking only at `seeked` missed 1 of 3; checking for a second passed 5 of 5. |
+
+Wrong guess: that audio which starts after the video's keyframe caused the last one. Audio is still written from the keyframe, which changed nothing visible.
+
+## Captions and controls
+
+`@svta/cml-608` decodes CEA-608. It guesses each NAL unit's codec from its first bytes, and by its source would take some H.264 slices for H.266 messages, so it gets only SEI units.
+The page has its own controls, because a browser's own cannot show the delay, the commentary or the matches in full screen.
