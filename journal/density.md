@@ -36,8 +36,11 @@ processes' CPU time over 12 steady seconds. The runs of each block alternated, a
 | Compared packets again | 1.36, 1.30, 1.24 |
 | The same with a heap in huge pages | 1.18, 1.01, 1.14 |
 | The same in one process, without huge pages | 1.13, 1.18, 1.05 |
+| | |
+| 0.3.0 with its defaults: two processes, 5.5 ms | 2.32, 2.31, 2.50 |
+| **Commit d6ecb9bf with its defaults**: one process, huge pages, 8 ms | **0.94, 1.04, 0.93** |
 
-The comparison gained more than the hash's 27%, because the link and the viewer then hold references: three copies of each packet and their cache misses disappear.
+That is 2.3 times the roofline, which is an estimate from the unit costs above. The comparison gained more than the hash's 27%, because the link and the viewer then hold references: three copies of each packet and their cache misses disappear.
 What remains is flat. The viewer core has 46%, the kernel 14%, the link 13%, and the comparison 5%. Most samples are on the first access to a cache line, since a
 viewer's state is cold at each wakeup.
 
@@ -65,9 +68,10 @@ A collection from 1,000 machines has 67 kB for each. The worst case here is 200 
 | Rows, zstd level 7 | 119 |
 | Columns of differences, level 19 for the final file | 84 |
 
-With 3 seeders for each 200 viewers, and four such hosts on one core, which skipped 92%, the files had 47 to 48 kB. A healthy host's has 25 kB.
+With 3 seeders for each 200 viewers, and four such hosts on one core, which skipped 92%, the files had 47 to 48 kB. A healthy host's has 25 kB. On 100 real machines, however, the worst had 92 kB, of which 48 were
+sender spans, and the other 99 at most 59 kB. So a collection that is limited to 67 kB a machine must take 1,000 machines in two or more groups.
 
-The guess that sender spans would dominate was wrong: they took 9 kB. The times at which viewers learned of and skipped segments took 31 kB, and the
+The guess that sender spans would dominate was wrong in the run with 40 seeders: they took 9 kB. The times at which viewers learned of and skipped segments took 31 kB, and the
 traces of the first 12 viewers much of the rest. Dropping detail above a size limit was rejected, because the worst machines are those to examine.
 
 ## Pings

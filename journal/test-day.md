@@ -137,3 +137,32 @@ All runs, in their order, with `bench/test_day.sh` and jumbo datagrams of 50 pac
 
 The last row's settings became the defaults for such a machine. They cost 190 ms of the startup's 99th percentile. In that run a machine was busy for 0.74 to 1.12 cores: 0.20 to 0.34 in its
 viewers, 0.10 to 0.16 in its seeders, and the rest in the network. The takeover added 0.2 to 0.3 for a few seconds. Other tenants took up to 0.92 cores, which the peaks include.
+
+### 100 machines failed
+
+Commit d6ecb9bf, with its defaults, once: 100 machines of 2 cores, 19,600 viewers, 294 seeders, a seeder killed every second and a publisher kill. No machine was excluded.
+**It skipped 51,714 of 1,017,468 segments (5.1%), with 1,203 `recovery` violations** and no other. 55 of the 98 machines with viewers reported no skip.
+
+| cores that other tenants took, from 27 to 33 s | machines | with skips by 60 s | their skips |
+| --- | --- | --- | --- |
+| under 0.3 | 69 | 17 | 3,775 |
+| 0.3 to 0.6 | 21 | 20 | 27,862 |
+| over 0.6 | 8 | 6 | 15,411 |
+
+- **The limit is the machines' CPU, and two thirds of it is the network.** A machine was busy for 1.22 cores on average: about 0.25 in its viewers, 0.15 in its seeders, and
+  the rest in the tunnel and the kernel. With 10 machines and these settings it had been 0.92. There, an eighth of the traffic stayed on its machine, and a tunnel had 9 peers
+  instead of 99. The guess that the ten-machine pass left enough margin was wrong.
+- **It is a sustained overload, not a delay.** Skips began at 16 s, before all viewers had joined and before any fault, and stayed near 1,200 a second. The takeover raised them to 2,000 for
+  3 s. Only one process was delayed by as much as the guard covers, 793 ms. 48,476 skips have the reason `late`, which the scheduler also gives to a segment that it abandons although its senders offer enough.
+- **A saturated machine keeps its load.** Its viewers saw round trips of up to 680 ms and fetched segments that they did not play, so the overhead rose from 13 to 18%. The seeders of the four
+  worst machines used 0.07 to 0.19 cores, where healthy ones used about 0.14.
+- The worst machine's records had 92 kB, and the next 59 kB. Its viewers had changed senders 7,000 times, which the overload on one machine, with 12 seeders to choose from, had not shown.
+
+What to try before 1,000 machines, none of it tested:
+
+1. `lab`'s seeders do not read the machine's CPU load, as `seed` does in `serving_threads.cpp`. With it, those of a saturated machine would grant less, and the pool is only at 75%. Sending
+   is about half of a machine's network work.
+2. Find the audience that passes on 100 machines, with `--scale`. In proportion to the CPU time above, 120 to 140 viewers each would leave room for 0.7 stolen cores. The largest that has passed at
+   200 each is 1,600 viewers on 10 machines.
+
+All five runs used 15 core-hours, 12 of them for the 100 machines.

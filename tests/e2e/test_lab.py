@@ -93,7 +93,8 @@ def test_viewer_faults_count_as_skips_and_exceed_the_limit(tmp_path):
                                          for action in ("kill", "stop", "pause")], "max_skip_ratio = 0\n")
     report = run_for_report(tmp_path, "lab", path)
     assert report["violations"] == NO_VIOLATIONS, report["first_violations"]
-    assert report["skips_by_reason"]["viewer_down"] == 8 and report["viewers_with_skips"] >= 3
+    # Two viewers miss the deadlines at 7, 8 and 9 s. The segment that is due at 6 s was released at 5.2 s.
+    assert report["skips_by_reason"]["viewer_down"] == 6 and report["viewers_with_skips"] >= 3
     assert not report["passed"] and "max_skip_ratio" in report["exceeded_limits"][0]
 
 
