@@ -111,3 +111,13 @@ timestamps, so the next suspect is a loop that no commit has shown yet, whose ti
 - **Numbers after a restart without state, with an earlier clock.** The publisher's state, seeders and clock equal those of a first start.
 - **Numbers in a split.** Each side observes what it would if the other had failed, and then it must publish. A majority rule would stop a match that loses its larger site.
 - **A late segment, and the status after a split.** The same commits are played by one viewer and skipped by another, so the status says "late", or speaks for one side.
+
+## The size of `src/publisher`
+
+The goal was under the 5,516 lines of 0.3.0. It has about 6,300, so the goal is missed. Three searches for redundancy found too little to matter:
+
+- `duplicates` with runs of four lines finds only blocks of constants and declarations, and every member has a caller.
+- Twenty special cases of the planner, the tracker and the sequencer were switched off one at a time. Thirteen fail a test of `publisher_test` or of the quick succession suites.
+- The other seven total about 70 lines. They guard against repeats in rare histories, handle splits, or date cuts that only real MPEG-TS has, and those suites do not cover them. They stay, and were not run against the searches.
+
+Named streams, sites and checkpoints have been added since 0.3.0. A smaller directory needs fewer requirements, such as dropping the exact continuation of an undeclared late copy.

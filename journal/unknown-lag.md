@@ -81,6 +81,28 @@ Rejected by reasoning:
 - A narrower maximum where regular timestamps disagree with the clocks. `expect_loop_gives_same_commits` shows a copy that is 12 s early on a loop in its first iteration. It gives
   the same commits, and its loss is within 0.8 s of the maximum. On a common flow, the three tests have their former widths again.
 
+Simulated, seeds 910001 to 911000 of `--ranges continuity`. From the second row on, half of the live feeds are UDP or RTP, and the checker requires exact takeovers and narrow bounds wherever the lag is known.
+
+| step | skipped of about 92,670 | `recovery` | `deadline` | `live_edge` | wrong sums |
+| --- | --- | --- | --- | --- | --- |
+| Before | 14,556 | 61 | 10 | 12 | 1 |
+| The four kinds of evidence | 12,969 | 50 | 11 | 13 | 1 |
+| A known lag outweighs irregular timestamps; regular ones stop a viewer from aligning with a late copy; the checker exempts media that the encoder never sent | 12,944 | 38 | 9 | 13 | 0 |
+
+Most of the last fall in `recovery` is the checker's. Of the 38, 26 are on SRT feeds, and all follow a restart of all servers or seeders. On real processes, the standby that is 2.5 s late on a
+4 s RTP loop went from 8 s omitted to none, and a restart of 2.8 s on a 7 s loop loses 4 s.
+
+Fresh seeds then found three defects, each now a test of `ContinuitySeedTest`:
+
+| seeds | defect | cause |
+| --- | --- | --- |
+| continuity 920001 to 921000 | A minimum that was 140 ms too high | Filler matched just before an outage, and an unproven lock kept the input's exact minimum. |
+| copies 930001 to 931000 | Four repeats, caused by the new evidence | After a restart of all servers, RTP measured a lag of 10 s. The planner still took the commit for undated, and began a timeline that claimed to be compared. A measured lag now dates a commit. |
+| | A maximum of 2 s for 9 s | An early copy whose encoder had restarted passed for another encoder with an equal delay. |
+
+Seeds 940001 to 941000 of `continuity` have no repeat, unreported loss or false bound within 12 s. They have one wrong sum with a wide bound, and one needless gap of 0 to 750 ms. Those of `copies` have
+two repeats on SRT feeds, which the earlier code has too.
+
 What remains unknown is a restart on SRT, RTMP or a pipe, and a standby that joins those or unicast UDP during a loop. `UndeclaredDelayOfOneIterationGivesTheSameCommits` is the proof.
 
 ## A late standby's first 24 s

@@ -1,14 +1,14 @@
 # The wrong answers of 0.3.0, and what became of each
 
 Version 0.3.0 had 57 recorded bugs that lost data or answered wrongly (A1 to A57), and a review found eleven more (W1 to W11).
-A model that wrote none of the fixes checked that each test below exists and covers its bug, and judged each proof. Rows A3, A4, A14, A20, A24, A31, A32 and A35 have changed since.
+A model that wrote none of the fixes checked that each test below exists and covers its bug, and judged each proof. Rows A3, A4, A14, A20, A24, A31, A32, A35, A49, A52 and W1 have changed since.
 
 | outcome | meaning | A rows | W rows |
 | --- | --- | --- | --- |
-| Fixed | The answer is right. | 26 | 11 |
+| Fixed | The answer is right. | 27 | 11 |
 | Reported | The loss remains, and an event states it with true bounds. | 12 | 0 |
 | Ambiguous | Two histories give the same observations and need different answers. "Argued" means that no test compares the two. | 16 | 0 |
-| Open | Some case is still wrong without such a proof, even if the recorded case is fixed. | 3 | 0 |
+| Open | Some case is still wrong without such a proof, even if the recorded case is fixed. | 2 | 0 |
 
 A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms`. Tests whose names have `KnownIssue` are expected failures.
 [weakened-tests.md](weakened-tests.md#the-continuity-redesign) lists what the fixes made worse.
@@ -18,8 +18,8 @@ A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms
 | --- | --- | --- | --- |
 | A1 | A sender's reconnection on a loop omits an iteration without a report. | Reported | The iteration is still omitted, because a copy that is one iteration late sends the same datagrams. Until the loop has repeated once, the estimate is 0 and only the bounds are right. `ReconnectionEqualsACopyThatIsOneIterationLateAndIsReported` |
 | A2 | An outage of a loop is reported without its whole iterations. | Fixed | `OutageIncludesItsWholeIterations` |
-| A3 | A publisher's restart on a loop omits an iteration without a report. | Reported | The skipped sum is within 100 ms. In the first iteration, only the bounds are right. `RestartOnALoopedFeedReportsWhatItOmits`, `LastSegmentBeforeARestartOnALoopIsReported`, `SegmentAfterTwoRestartsOnALoopIsReportedInTime` |
-| A4 | A lagging standby on a loop repeats or omits an iteration. | Reported | A declared delay is exact: `DeclaredDelayOfWholeIterationsKeepsTheIteration`. An undeclared one costs a reported omission: `NoUndeclaredDelayRepeatsALoop` and the rest of `ContinuitySeedTest`. An early copy in a loop's first iteration is ambiguous: `AmbiguitiesOfTheCheckerGiveTheSameCommits` |
+| A3 | A publisher's restart on a loop omits an iteration without a report. | Reported | From one UDP or RTP sender, only the downtime is lost: `RestartOnALoopAtTheSamePortOmitsOnlyItsDowntime`, `test_restart_on_a_loop_from_one_udp_sender_omits_only_its_downtime`. Otherwise 12 s are omitted, and the skipped sum is within 100 ms. In the first iteration, only the bounds are right. `RestartOnALoopedFeedReportsWhatItOmits`, `LastSegmentBeforeARestartOnALoopIsReported`, `SegmentAfterTwoRestartsOnALoopIsReportedInTime` |
+| A4 | A lagging standby on a loop repeats or omits an iteration. | Reported | RTP, a common flow, a common start or a declared delay is exact: `RtpNumbersMeasureAnyLagOnALoop`, `StandbyThatJoinsALoopAtAnyPointLosesNothing`, `LoopedInputContinuesInTheSameIteration`, `DeclaredDelayOfWholeIterationsKeepsTheIteration`. An unknown lag costs a reported omission: `NoUndeclaredDelayRepeatsALoop`. An early copy in a loop's first iteration is ambiguous: `AmbiguitiesOfTheCheckerGiveTheSameCommits` |
 | A5 | A new publisher discards a clip that is sent again within 12 s. | Reported | The input is also that of a copy 11 s late, and the bounds cover both. `OmissionOfAClipThatIsSentAgainWithinTheLagOfACopyIsReported` |
 | A6 | A clip that is sent again without its first datagram is discarded. | Reported | Its datagrams are those of a late copy. `SenderThatStartsAtTheRestartRepeatsNothingAndIsReported`, `RestartWithTheSameClipOmitsAndReportsWhatWasPublished` |
 | A7 | A late copy that begins at an encoder restart repeats media. | Fixed | `SenderThatStartsAtTheRestartRepeatsNothingAndIsReported` |
@@ -29,7 +29,7 @@ A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms
 | A11 | A restart on a very late copy overstates the gap. | Ambiguous | Proof: `CopyThatLagsByTheWholeStreamAndRestartedEncoderGiveTheSameObservations`. Bounds: `BoundsCoverACopyThatLagsByTheWholeStreamAndARestartedEncoder` |
 | A12 | A takeover in an opening still picture repeats it. | Fixed | `TakeoverInAnInitialStillPictureContinuesTheRun` |
 | A13 | The publishers of a slide-show file alternate and repeat media. | Fixed | `test_file_of_still_pictures_causes_no_takeover` |
-| A14 | An encoder restart in a video pause is not reported. | Reported | `EncoderRestartDuringAPauseIsReported`. On real processes, the estimate is 6,763 ms for 7 s. |
+| A14 | An encoder restart in a video pause is not reported. | Reported | `EncoderRestartDuringAPauseIsReported`, `EncoderRestartAfterAShortAudioPesPacketIsReportedExactly`. On real processes, the estimate is 6,997 ms for 7 s. It was 6,763 ms while the last audio PES packet, of 85 ms, counted as long as its predecessor. |
 | A15 | A skip early in a video pause is 2 s off. | Fixed | `EachSegmentOfAPauseHasTheDurationOfItsOwnMedia` |
 | A16 | The gap of an outage early in a pause includes played audio. | Fixed | `GapEarlyInAPauseExcludesTheAudioBeforeIt` |
 | A17 | An outage later in a pause is understated. | Fixed | `OutageDuringAPauseIncludesTheOffsetOfTheAudio` |
@@ -64,16 +64,16 @@ A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms
 | A46 | A stalled socket gets a partial segment at exit. | Reported | An `undelivered` event names the missing bytes. `NamesTheBytesThatAStalledSocketLacksAtExit` |
 | A47 | A suspended write ends after the deadline, and is reported as played in time. | Reported | `played` has the true time and `late_ms`. `test_viewer_that_is_suspended_during_a_write_plays_nothing_after_its_deadline` |
 | A48 | One of two identical reconnecting players misses media. | Reported | An `undelivered` event names each segment. `NamesTheSegmentsThatTheSlowerOfTwoIdenticalPlayersMisses` |
-| A49 | A CDN gets two final playlists if one origin skips near the end. | Open | The origin cannot know whether another skipped, but it need not: it could fetch the segment late, and serve the whole list in both histories. `KnownIssueFinalPlaylistsDifferAfterASkipOfOneOriginNearTheEnd`. The lists are compatible: `FinalPlaylistAfterASkipIsASuffixOfTheWholeOne` |
+| A49 | A CDN gets two final playlists if one origin skips near the end. | Fixed | The origin fetches the end again: `BackfillGivesOneFinalPlaylistAfterSkipsOfOneOriginNearTheEnd`, `test_origin_that_skips_near_the_end_serves_the_whole_final_playlist`. If that fails (no seeder, a skip before the last takeover, or a token with a viewer limit), the lists still differ, and are compatible: `FinalPlaylistAfterASkipIsASuffixOfTheWholeOne` |
 | A50 | A truncated revocation file passes as complete. | Fixed | `RefusesEveryTruncation`. An imported text file without a later checkpoint equals an interrupted write ([argued](revocation-storage.md)): `WarnsThatAnInterruptedWriteMayBeATruncation` |
 | A51 | Revocations that only stopped servers have do not apply. | Ambiguous | All datagrams are equal with and without one: `RevocationOfAStoppedServerIsUnobservableUntilItReturns` |
-| A52 | A dishonest seeder confirms a revocation alone. | Ambiguous | It can compute all that an honest seeder relays ([argued](revocation-storage.md)), and `revoke` warns unless it is listed under two addresses: `ReportsThatAllConfirmationsCameThroughOneSeeder`. Fixed if an honest one answers: `ReachesAnHonestSeederAfterADishonestOneHasConfirmedTwice` |
+| A52 | A dishonest seeder confirms a revocation alone. | Ambiguous | It can send all that an honest seeder relays: `DishonestSeederCanSendTheRepliesOfAnHonestPool`. `revoke` warns unless it is listed under two addresses: `ReportsThatAllConfirmationsCameThroughOneSeeder`. Fixed if an honest one answers: `ReachesAnHonestSeederAfterADishonestOneHasConfirmedTwice` |
 | A53 | Audience metrics omit an exiting viewer's lost report. | Ambiguous | A crash and a partition give equal counters for different true counts: `TimedOutConnectionsMarkTheCountsAsLowerBounds` |
 | A54 | A healthy seeder is called unreachable. | Fixed | `test_an_unused_seeder_has_no_alert_if_viewers_probe_extra_candidates`, `ProbesCountTheStoppedSeedersAmongTheCandidates` |
 | A55 | A loss alert outlasts the repair. | Fixed | Without fresh evidence, the alert says only that viewers avoid the seeder. `test_lossy_alert_ends_within_45_s_of_a_repair_before_any_viewer_retries` |
 | A56 | A `nice` process inflates a seeder's reported load. | Open | The hint to viewers and the core's metric keep the error. The argument covers only /proc/stat, and other counters tell the histories apart. `KnownIssueSystemTimeOfAProcessWithAPositiveNiceValueIsLoad`. The CPU alert's metric is fixed: `RunQueueDelayLimitsTheLoadOfOtherProcesses` |
 | A57 | A slow host reports too little capacity. | Fixed | Shown in the simulator, whose cost model changed with the fix, and not on a real slow host. `SlowHostIsNotTakenForASlowLink`, `SuccessiveCopiesOfALoneMessageShareOneMessage` |
-| W1 | A short segment fixes a standby in an old iteration, and its takeover loses 10 s without a report. | Fixed | `ShortSegmentOfAnOldIterationDoesNotFixTheLock` |
+| W1 | A short segment fixes a standby in an old iteration, and its takeover loses 10 s without a report. | Fixed | `ShortSegmentOfAnOldIterationDoesNotFixTheLock`, `LagOnALoopOutlastsATakeoverAndALossOfTheFeed` |
 | W2 | A timestamp jump freezes a live pipe for 7.8 s without a report. | Fixed | `TimestampJumpDuringTheLeadOfALiveWriterCausesNoPause`. In a writer's first 3 s, the stream can still wait until that is known to be live. |
 | W3 | On a 3 Mbit/s link, one viewer in nine never starts and reports nothing. | Fixed | `EveryViewerStartsAndPlaysMostOfWhatItsLinkCarries`, `ViewerThatCannotStartLogsTheCause` |
 | W4 | A TOML key with 200,000 parts gives SIGSEGV. | Fixed | `RefusesADeepKeyInEveryPosition`, `test_deeply_nested_toml_key_is_refused` |
@@ -84,3 +84,15 @@ A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms
 | W9 | The pages blame the connection when all seeders are down or the keys have changed, and call a revoked token "not running". | Fixed | `test_page_blames_the_connection_only_if_its_web_server_is_silent_too`, `test_local_page_keeps_the_error_of_a_viewer_until_another_runs` |
 | W10 | `watch` exits while an HLS player waits for the first playlist. | Fixed | `PlayerThatWaitsForTheFirstPlaylistIsNotIdle` |
 | W11 | The runbook's first command lacks `--key`. | Fixed | `test_first_command_of_the_runbook_writes_a_link` |
+
+## The two open rows
+
+- **A45.** The only fix is to hold each cut of a plain UDP input for up to 420 ms. `IntactInputTest` requires at most 40 or 80 ms for the intact
+  streams that look the same until then, and the wait would exceed the whole budget of a 100 ms segment. The loss is reported, one segment late.
+- **A56.** Subtracting the system time of `nice` processes needs a scan of /proc on a serving thread, and still fails in a container. That was not built.
+
+## A49: a second viewer
+
+A longer live delay for the origin's only viewer was rejected by reasoning: a segment that is never published would then stall every origin's playlist.
+A backfill at each skip would double the traffic of a link that has just failed. At the end of a stream the link is idle, so only then does a second viewer
+fetch the last 14 s, with early release. The origin rebuilds its list whenever a segment closes a hole.

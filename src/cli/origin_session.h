@@ -20,6 +20,7 @@ class OriginSession {
   struct Stream {
     std::unique_ptr<HostedNode<Viewer>> viewer;
     ReleaseGate release_gate;
+    OriginBackfill backfill;
     TimePoint activity_time;  // When it was last listed or played.
     bool is_live = false;
     bool is_finished = false;

@@ -263,7 +263,11 @@ void WatchSession::update_status() {
   save_stream_end();
   if (cdn_origin_ && statistics.newest_commit.flags.is_end_of_stream)
     cdn_origin_->confirm_end(statistics.contact_time, get_stream_name());
-  if (cdn_origin_) cdn_origin_->set_seeders(statistics.list_answering_senders());
+  if (cdn_origin_) {
+    const std::vector<Endpoint> senders = statistics.list_answering_senders();
+    cdn_origin_->set_seeders(senders);
+    backfill_.update_viewer(process_, *cdn_origin_, viewer_config_, viewer_->get_node().get_token(), senders);
+  }
   const StreamStatus status = status_tracker_.update_status(now, statistics);
   if (http_output_) {
     http_output_->update_statistics(statistics, status);

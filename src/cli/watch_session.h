@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/origin_backfill.h"
 #include "cli/playback_reporter.h"
 #include "cli/stream_control.h"
 #include "media/cdn_origin.h"
@@ -74,6 +75,7 @@ class WatchSession {
   StreamControl stream_control_;
   std::optional<HttpOutput> http_output_;
   std::optional<CdnOrigin> cdn_origin_;
+  OriginBackfill backfill_;
   std::optional<FileOutput> file_output_;
   Timer status_timer_;
   Timer shutdown_timer_;

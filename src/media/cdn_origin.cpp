@@ -183,6 +183,14 @@ void CdnOrigin::confirm_end(TimePoint contact_time, const std::string& stream_na
   server_->call_content(stream_name, &OriginContent::confirm_end, contact_time);
 }
 
+bool CdnOrigin::request_backfill(const std::string& stream_name) {
+  return server_->query_content(stream_name, &OriginContent::request_backfill);
+}
+
+void CdnOrigin::add_backfill_segment(const PlayerSegment& segment, const std::string& stream_name) {
+  server_->query_content(stream_name, &OriginContent::add_backfill_segment, segment);
+}
+
 bool CdnOrigin::is_current(const std::string& stream_name) const {
   return server_->query_content(stream_name, &OriginContent::is_current);
 }

@@ -43,6 +43,8 @@ class CdnOrigin {
   void write_segment(const PlayerSegment& segment, TimePoint due_time, const std::string& stream_name = {});
   void end_stream(const std::string& stream_name = {});
   void confirm_end(TimePoint contact_time, const std::string& stream_name = {});
+  bool request_backfill(const std::string& stream_name);
+  void add_backfill_segment(const PlayerSegment& segment, const std::string& stream_name);
   [[nodiscard]] bool is_current(const std::string& stream_name = {}) const;
   void remove_stream(const std::string& stream_name);
 

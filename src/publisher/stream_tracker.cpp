@@ -111,6 +111,7 @@ void StreamTracker::update_locks(TimePoint now) {
     }
     if (record.is_proven() && commit.media_size > 0) path = {record.lock.value().get_latest().lag};
     record.known_lag = path.is_contradicted ? std::nullopt : get_known_lag();
+    record.is_lag_measured = record.known_lag && path.measured_lag;
     record.lags = record.known_lag ? kKnownLag : LagRange{path.lags.min, std::max(path.lags.max, kDatingTolerance)};
     run.record = &record;
     if (record.location) run.located_record = &record;

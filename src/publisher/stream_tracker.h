@@ -45,6 +45,7 @@ class StreamTracker {
     std::optional<Location> location;   // Present if the input has its bytes at the lock's latest alignment.
     TimePoint declared_time{};          // At which an input without lag would have had its first byte.
     std::optional<Duration> known_lag;  // Declared or measured, unless the input contradicts it.
+    bool is_lag_measured = false;       // So its expected time depends on no other clock.
     LagRange lags = kUnknownLag;        // Those that a copy can have, beyond `known_lag`.
 
     [[nodiscard]] bool is_proven() const { return location && lock->is_exact(); }

@@ -79,7 +79,9 @@ class Planner {
   }
 
  private:
-  [[nodiscard]] bool is_dated() const { return predecessor_.ingest_time || record_.is_proven(); }
+  [[nodiscard]] bool is_dated() const {
+    return predecessor_.ingest_time || record_.is_proven() || record_.is_lag_measured;
+  }
   [[nodiscard]] bool is_iteration_unknown() const { return is_looping_ && !record_.known_lag && !record_.is_proven(); }
   // Whether comparisons have refuted every lag above that of the lock, or regular timestamps would show such a copy.
   [[nodiscard]] bool is_lock_latest() const {
@@ -118,6 +120,9 @@ class Planner {
     if (max_duration && !record_.is_proven())
       *max_duration += std::max<Duration>(
           lag - (is_near && !commit_.flags.has_irregular_timestamps ? kKnownLag : record_.lags).min, kMinSwitchGap);
+    // A gap of the input also refutes the true alignment, which may be later than the lock's within the tolerance.
+    if (Duration& min_duration = plan.gap->min_duration; !record_.is_proven())
+      min_duration = std::max<Duration>(min_duration - kDatingTolerance + std::min<Duration>(lag, 0s), 0s);
     if (!record_.is_proven() || (!context_.config.file && involves_file())) {
       plan.junction = std::max(plan.junction, Junction::kNextByte);
       if ((!is_dated() && !is_near) || involves_file()) max_duration.reset();
@@ -285,7 +290,7 @@ class Planner {
       gap = Gap{duration, 0s, duration + kDatingTolerance};
     }
     if (!gap && interval > -kCutTolerance && is_other_encoder(segment, step))
-      gap = Gap{interval, 0s, interval + kDatingTolerance};
+      gap = Gap{interval, 0s, interval - record_.lags.min};
     if (!gap) return segment.offset >= context_.withdrawn_offset ? std::optional(Gap{}) : std::nullopt;
     if (resembles_restarted_encoder()) gap->duration = interval;
     const bool is_confirmed = is_dated() || (step && abs(interval - *step) <= kDatingTolerance);

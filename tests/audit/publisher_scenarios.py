@@ -311,15 +311,14 @@ def run_looping_feed(deployment, injector):
 
 
 def run_late_copy(deployment, injector, is_loop=False):
-    """The standby's copy has an undeclared delay of 4 s. Without a loop, its takeover may cost one segment."""
+    """The standby's copy has an undeclared delay of 4 s. Its takeover may cost one segment, also on a loop."""
     if is_loop:
         deployment.select_loop()
     start_stream(deployment, seeder_count=4, viewer_count=3, load_viewer_count=0, transport="rtp", has_standby=True,
                  feed_lag_s=4)
     injector.sleep_for(2 * MAX_COPY_LAG_S + WARM_UP_S)
     # Viewers that have heard of the open segment skip it at its deadline.
-    with injector.permit_gap(max_duration_s=THREE_SEGMENTS_S + MAX_COPY_LAG_S if is_loop else THREE_SEGMENTS_S / 3), \
-            injector.kill_nodes(["publisher0"]):
+    with injector.permit_gap(max_duration_s=THREE_SEGMENTS_S / 3), injector.kill_nodes(["publisher0"]):
         injector.sleep_for(MAX_COPY_LAG_S + 4)
 
 

@@ -15,8 +15,10 @@ class Feed:
 
     def __init__(self, deployment, kind, *arguments, address=None):
         self.is_lost = False
+        self.is_rtp = kind == "rtp"
         input_address = allocate_address()
-        location = {"udp": f"udp://{input_address}", "srt": f"srt://{input_address}?mode=listener", "pipe": "-"}[kind]
+        location = {"udp": f"udp://{input_address}", "rtp": f"rtp://{input_address}",
+                    "srt": f"srt://{input_address}?mode=listener", "pipe": "-"}[kind]
         options = {"stdin": subprocess.PIPE, "bufsize": 0} if kind == "pipe" else {}
         self.publisher = deployment.start_publisher(location, *arguments, address=address, **options)
         self.publisher.wait_for_log("listening on")
@@ -40,4 +42,6 @@ class Feed:
                 if self.is_lost:
                     return
                 datagram = media[offset:offset + DATAGRAM_SIZE]
+                if self.is_rtp:
+                    datagram = b"\x80\x21" + (offset // DATAGRAM_SIZE % 65536).to_bytes(2, "big") + bytes(8) + datagram
                 output.write(datagram) if pipe else output.sendto(datagram, self.destination)

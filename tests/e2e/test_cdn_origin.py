@@ -1,12 +1,15 @@
 """Two origins behind the nginx configuration of docs/cdn.md."""
+import contextlib
 import re
 import signal
 import socket
 import subprocess
+import urllib.error
 import urllib.request
 
 from players import read_cdn_configuration, start_nginx, start_server_viewer
 from processes import REPOSITORY, allocate_address, fetch_url, wait_until
+from streams import make_encoder_command
 
 SECRET = "0123456789abcdef0123456789abcdef"
 PLAY_SCRIPT = """
@@ -44,6 +47,33 @@ def test_origin_does_not_hide_the_drops_of_a_player(deployment, publisher):
         player.sendall(b"GET /stream.ts HTTP/1.1\r\nHost: localhost\r\n\r\n")
         wait_until(lambda: "player_stalled" in {event["reason"] for event in viewer.read_events("skipped")},
                    "a report of the player's drops")
+
+
+def test_origin_that_skips_near_the_end_serves_the_whole_final_playlist(deployment, tmp_path):
+    secret_path, input_path = tmp_path / "cdn.secret", tmp_path / "input.ts"
+    secret_path.write_text(SECRET)
+    subprocess.run([*make_encoder_command(12, "128x72"), "-g", "25", input_path], check=True, capture_output=True)
+    deployment.start_seeders(4)
+    addresses = [allocate_address(), allocate_address()]
+    origins = [start_server_viewer(deployment, "--cdn-origin", address, "--cdn-secret-file", secret_path)
+               for address in addresses]
+    deployment.start_publisher(input_path)
+    origins[0].wait_for_events("played", 6)
+    origins[0].send_signal(signal.SIGSTOP)
+    origins[1].wait_for_events("played", 3)
+    origins[0].send_signal(signal.SIGCONT)
+    origins[0].wait_for_log("fetching the end of the stream again")
+
+    def fetch_playlist(address):
+        with contextlib.suppress(urllib.error.HTTPError):
+            return fetch_from_origin(address, "stream.m3u8")
+
+    wait_until(lambda: fetch_playlist(addresses[0]), "the final playlist")
+    playlist = fetch_playlist(addresses[0])
+    assert origins[0].read_events("skipped")
+    assert playlist.endswith(b"#EXT-X-ENDLIST\n") and playlist == fetch_playlist(addresses[1])
+    for path in re.findall(r"hls/\d+\.ts", playlist.decode()):
+        assert fetch_from_origin(addresses[0], path) == fetch_from_origin(addresses[1], path)
 
 
 def test_hls_js_plays_while_one_origin_replaces_another(deployment, publisher, browser):

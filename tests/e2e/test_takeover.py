@@ -180,6 +180,34 @@ def test_declared_delay_keeps_a_late_standby_in_the_iteration_of_a_loop(deployme
     assert viewer.output_path.read_bytes() == media
 
 
+def test_rtp_numbers_keep_a_late_standby_in_the_iteration_of_a_loop(deployment):
+    media = encode_media(2) * 6
+    primary, standby = start_redundant_feeds(deployment, "rtp")
+    viewer = deployment.start_viewer()
+    primary.start_sending(media, 12, 0.5)
+    standby.start_sending(media, 12, 2.7)
+    primary.publisher.wait_for_events("published", 7)
+    primary.publisher.kill()
+    wait_until(lambda: viewer.output_path.stat().st_size >= len(media) or viewer.read_events("gap"), "all media")
+    assert viewer.read_events("gap") == []
+    assert viewer.output_path.read_bytes() == media
+
+
+def test_restart_on_a_loop_from_one_udp_sender_omits_only_its_downtime(deployment):
+    deployment.start_seeders(4)
+    feed = Feed(deployment, "udp")
+    feed.publisher.wait_for_log("publishing with")
+    viewer = deployment.start_viewer()
+    feed.start_sending(encode_media(2) * 12, 24, 0.5)
+    feed.publisher.wait_for_events("published", 6)
+    feed.publisher.kill()
+    deployment.start_publisher(feed.location)
+    wait_until(lambda: viewer.read_events("gap"), "the restarted publisher's media", timeout_s=30)
+    [gap] = viewer.read_events("gap")
+    assert gap["max_duration_ms"] - gap["min_duration_ms"] <= 1501
+    assert gap["max_duration_ms"] < 6000
+
+
 def test_undeclared_delay_of_one_iteration_is_omitted_and_reported(deployment):
     iteration = encode_media(2)
     media = iteration * 12

@@ -75,7 +75,8 @@ bool BreakAnalysis::can_know_lag(const Epoch& epoch) const {
   if (epoch.predecessor == nullptr ||
       source_.get_encoder(epoch.process->index) != static_cast<int>(epoch.predecessor->media.encoder))
     return false;
-  if (timeline_.get_config().declares_feed_delays) return true;
+  // Independent encoders declare no delay.
+  if (timeline_.get_config().declares_feed_delays && source_.get_encoder(1) == 0) return true;
   if (source_.get_transport() == FeedTransport::kSrt) return false;
   return epoch.process->index == epoch.predecessor->publisher_index ||
          (source_.get_transport() == FeedTransport::kRtp && !epoch.follows_pool_restart &&

@@ -45,6 +45,119 @@ TEST(ContinuitySeedTest, LateCopyOfALoopThatOnlyTimestampsHaveShownRepeatsNothin
   expect_true_reports(kText);
 }
 
+TEST(ContinuitySeedTest, FillerThatMatchesJustBeforeAnOutageOfBothFeedsHasTrueBounds) {
+  constexpr std::string_view kText = R"(
+    seed = 920521
+    duration_s = 22
+    stream = {bitrate_kbps = 300}
+    publisher = {standby = true, standby_offset_ms = 155}
+    encoder = [{action = "filler", at_s = 0, duration_s = 22}]
+    seeders = [{name = "edge", count = 6, upload_cap_mbps = 50}]
+    viewers = [{name = "home", count = 1}]
+    faults = [
+      {at_s = 15.14, duration_s = 10.58, action = "lose_feed", target = "publisher"},
+      {at_s = 15.14, duration_s = 1.05, action = "lose_feed", target = "standby"},
+    ]
+  )";
+  expect_true_reports(kText);
+}
+
+TEST(ContinuitySeedTest, LateCopyWithoutADateIsNoSkipOfThePlayedMedia) {
+  constexpr std::string_view kText = R"(
+    seed = 910641
+    duration_s = 22
+    stream = {bitrate_kbps = 300, size_variation = 0.3}
+    publisher = {site = "east", keeps_state = true, standby = true, standby_site = "west", standby_offset_ms = 5167}
+    encoder = [{action = "stall", at_s = 1, duration_s = 0.47}]
+    seeders = [
+      {name = "east_edge", site = "east", count = 3, upload_cap_mbps = 50, rtt_ms = [0, 20]},
+      {name = "west_edge", site = "west", count = 3, upload_cap_mbps = 50, rtt_ms = [0, 20]},
+    ]
+    viewers = [{name = "home", count = 3, loss_percent = [0, 3], rtt_ms = [20, 150]}]
+    faults = [
+      {at_s = 0.98, duration_s = 11.62, action = "split", target = "west"},
+      {at_s = 6.39, duration_s = 0.42, action = "kill", target = "east", count = "all"},
+      {at_s = 6.39, duration_s = 0.42, action = "kill", target = "west", count = "all"},
+      {at_s = 6.9, duration_s = 1.47, action = "kill", target = "east_edge", count = "all"},
+      {at_s = 6.9, duration_s = 1.47, action = "kill", target = "west_edge", count = "all"},
+    ]
+  )";
+  EXPECT_EQ(simulate_scenario(kText).report.diagnostics.at("continuity/defects/wrong_skip_sums"), 0);
+}
+
+TEST(ContinuitySeedTest, LateRtpCopyOfALoopRepeatsNothingAfterARestartOfAllServers) {
+  constexpr std::string_view kText = R"(
+    seed = 930591
+    duration_s = 31
+    stream = {bitrate_kbps = 300}
+    encoder = [{action = "loop", at_s = 23, duration_s = 8, period_s = 4}]
+    seeders = [{name = "edge", site = "east", count = 6, upload_cap_mbps = 50}]
+    viewers = [{name = "home", count = 1}]
+    faults = [{at_s = 28.65, duration_s = 1.42, action = "kill", target = "east", count = "all"}]
+    [publisher]
+    site = "east"
+    keeps_state = true
+    standby = true
+    standby_site = "east"
+    standby_offset_ms = -10500
+    feed_transport = "rtp"
+  )";
+  expect_true_reports(kText);
+}
+
+TEST(ContinuitySeedTest, EarlyCopyAfterAnEncoderRestartHasTrueBounds) {
+  constexpr std::string_view kText = R"(
+    seed = 930944
+    duration_s = 45
+    stream = {bitrate_kbps = 300, keyframe_interval_s = 2}
+    publisher = {standby = true, standby_offset_ms = 9967}
+    encoder = [{action = "stall", at_s = 28.66, duration_s = 1.87}, {action = "restart", at_s = 33.02, duration_s = 1.12}]
+    seeders = [{name = "edge", count = 6, upload_cap_mbps = 50}]
+    viewers = [{name = "home", count = 1}]
+    faults = [{at_s = 27.68, duration_s = 6.32, action = "kill", target = "active_publisher"}]
+  )";
+  expect_true_reports(kText);
+}
+
+// Expected failure: the late standby takes its lag for missing media. The bounds of the gap are true.
+TEST(ContinuitySeedTest, KnownIssueLateStandbyReportsASkipAtAnEndJustAfterARestartOfAllServers) {
+  constexpr std::string_view kText = R"(
+    seed = 930240
+    duration_s = 34
+    stream = {bitrate_kbps = 300, size_variation = 0.3}
+    publisher = {site = "east", input_queue_s = 8, standby = true, standby_site = "east", standby_offset_ms = 2117}
+    seeders = [{name = "edge", site = "east", count = 6, upload_cap_mbps = 50}]
+    viewers = [{name = "home", count = 1}]
+    faults = [
+      {at_s = 13.92, duration_s = 5.63, action = "partition", target = "active_publisher"},
+      {at_s = 19.83, duration_s = 13.04, action = "kill", target = "east", count = "all"},
+    ]
+  )";
+  expect_true_reports(kText);
+  EXPECT_EQ(simulate_scenario(kText).report.diagnostics.at("continuity/defects/wrong_skip_sums"), 1);
+}
+
+// Expected failure: the restarted standby is 3 s early, and locks to the next iteration before any commit has repeated.
+TEST(ContinuitySeedTest, KnownIssueEarlyCopyThatLocksInAFirstIterationRepeatsMedia) {
+  constexpr std::string_view kText = R"(
+    seed = 940376
+    duration_s = 48
+    stream = {bitrate_kbps = 300}
+    publisher = {site = "east", standby = true, standby_site = "west", standby_offset_ms = -2985}
+    encoder = [{action = "loop", at_s = 26, duration_s = 22, period_s = 5}]
+    seeders = [
+      {name = "east_edge", site = "east", count = 3, upload_cap_mbps = 50},
+      {name = "west_edge", site = "west", count = 3, upload_cap_mbps = 50},
+    ]
+    viewers = [{name = "home", count = 1}]
+    faults = [
+      {at_s = 27.28, duration_s = 2.79, action = "kill", target = "active_publisher"},
+      {at_s = 34.49, duration_s = 4.13, action = "split", target = "west"},
+    ]
+  )";
+  EXPECT_EQ(simulate_scenario(kText).report.diagnostics.at("continuity/defects/repetitions"), 1);
+}
+
 TEST(ContinuitySeedTest, LateCopyFromBeforeAnEncoderRestartRepeatsNothing) {
   constexpr std::string_view kText = R"(
     seed = 900977

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -22,6 +21,7 @@ class OriginContentTest : public testing::Test {
     Bytes media = has_tables ? builder.build_tables() : Bytes{};
     append_bytes(media, builder.build_frame(now.time_since_epoch(), is_keyframe));
     const PlayerSegment previous = std::exchange(segment, make_segment(media, {is_keyframe}));
+    segment.number = previous.number + 1;
     segment.position = previous.position + previous.duration;
     segment.group = advance_group(previous.group, is_keyframe, false);
     now += 1s;
@@ -134,14 +134,36 @@ TEST_F(OriginContentTest, FinalPlaylistAfterASkipIsASuffixOfTheWholeOne) {
   compare_media_segments();
 }
 
-// Expected failure: the origin that skipped does not fetch the segment later, although the seeders still have it.
-TEST_F(OriginContentTest, KnownIssueFinalPlaylistsDifferAfterASkipOfOneOriginNearTheEnd) {
+TEST_F(OriginContentTest, BackfillGivesOneFinalPlaylistAfterSkipsOfOneOriginNearTheEnd) {
+  play_seconds(8);
+  std::vector<PlayerSegment> skipped_segments;
+  for (const bool is_last_skip : {false, true}) {
+    advance_stream();
+    origins[1].add_segment(now, segment, now);
+    skipped_segments.push_back(segment);
+    play_seconds(2, is_last_skip);
+  }
+  EXPECT_FALSE(origins[1].request_backfill(now));
+  for (const PlayerSegment& skipped : skipped_segments) {
+    EXPECT_TRUE(origins[0].request_backfill(now));
+    now += 4s;
+    for (OriginContent& origin : origins) origin.confirm_end(now, now);
+    EXPECT_EQ(compare_origins(), 1);
+    origins[0].add_backfill_segment(now, skipped);
+  }
+  EXPECT_FALSE(origins[0].request_backfill(now));
+  EXPECT_EQ(compare_origins(), 2);
+}
+
+TEST_F(OriginContentTest, ShortFinalPlaylistFollowsAFailedBackfill) {
   play_seconds(8);
   advance_stream();
-  origins[1].add_segment(now, segment, now);
   play_seconds(3, true);
-  now += 4s;
-  EXPECT_NONFATAL_FAILURE(compare_origins(), "playlists[0]");
+  EXPECT_TRUE(origins[0].request_backfill(now));
+  now += 16s;
+  origins[0].confirm_end(now, now);
+  EXPECT_FALSE(origins[0].request_backfill(now));
+  EXPECT_THAT(origins[0].format_playlist(now), Optional(EndsWith("#EXT-X-ENDLIST\n")));
 }
 
 class PublisherRestartTest : public OriginContentTest {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "../serve/gossip_pool.h"
 
 namespace braidcast {
@@ -13,6 +15,7 @@ class RevocationSubmitterTest : public testing::Test, private NodeOutput {
   std::size_t run_submitter() {
     RevocationSubmitter submitter({derive_issuer_key(kGossipKey), {7}, addresses_}, *this);
     pool_.handle_other_message = [&](const GossipPool::Message& message) {
+      if (message.destination.port == 9999) replies_.insert(message.payload);
       for (const Endpoint& address : addresses_) {
         if (address.port == message.source.port) submitter.receive_datagram(pool_.now, {address, message.payload});
       }
@@ -45,6 +48,7 @@ class RevocationSubmitterTest : public testing::Test, private NodeOutput {
 
   // By default, two addresses of server 1.
   std::vector<Endpoint> addresses_{GossipPool::get_endpoint(1), Endpoint::from_ipv4(1, 1)};
+  std::set<Bytes> replies_;
   Duration run_duration_{};
   bool has_independent_confirmations_ = false;
   GossipPool pool_{3, /*seed=*/1};
@@ -73,6 +77,33 @@ TEST_F(RevocationSubmitterTest, ReachesAnHonestSeederAfterADishonestOneHasConfir
   EXPECT_EQ(run_submitter(), 2);
   EXPECT_TRUE(has_independent_confirmations_);
   EXPECT_EQ(pool_.peers[2].storage.revocations.size(), 1);
+}
+
+// The first history requires success and the second a failure, but the only listed seeder sends the same replies.
+// They differ only in the submission ID, which the submitter draws and tells it.
+TEST_F(RevocationSubmitterTest, DishonestSeederCanSendTheRepliesOfAnHonestPool) {
+  addresses_.resize(1);
+  const std::size_t copy_count = run_submitter();
+  const std::set<Bytes> honest_replies = std::exchange(replies_, {});
+  ASSERT_GE(copy_count, 2);
+
+  for (GossipPool::Peer& peer : pool_.peers) {
+    peer.exchange.reset();
+    peer.storage.revocations.clear();
+  }
+  pool_.messages.clear();
+  // It needs only the key that every seeder has, and the servers' IDs, which their gossip states.
+  pool_.is_blocked = [&](const GossipPool::Message& datagram) {
+    const RevocationMessage message = decode_control_message<RevocationMessage>(datagram.payload).value();
+    if (message.kind != RevocationMessage::Kind::kSubmission) return false;
+    for (const Bytes& payload : honest_replies) {
+      RevocationMessage reply = decode_control_message<RevocationMessage>(payload).value();
+      reply.submission_id = message.submission_id;
+      pool_.send_message(datagram.destination, datagram.source, reply);
+    }
+    return true;
+  };
+  EXPECT_EQ(run_submitter(), copy_count);
 }
 
 // An honest seeder that relays a peer's confirmation sends the same datagrams.
