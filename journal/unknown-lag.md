@@ -101,7 +101,8 @@ Fresh seeds then found three defects, each now a test of `ContinuitySeedTest`:
 | | A maximum of 2 s for 9 s | An early copy whose encoder had restarted passed for another encoder with an equal delay. |
 
 Seeds 940001 to 941000 of `continuity` have no repeat, unreported loss or false bound within 12 s. They have one wrong sum with a wide bound, and one needless gap of 0 to 750 ms. Those of `copies` have
-two repeats on SRT feeds, which the earlier code has too.
+two repeats on SRT feeds, which the earlier code has too. One was a tie: a search pauses at the start of a match that is still arriving, and had then covered exactly the lag that it
+refuted. `limit_lag` now needs 250 ms more. The other is an early copy that locks in a loop's first iteration, and is a known issue.
 
 What remains unknown is a restart on SRT, RTMP or a pipe, and a standby that joins those or unicast UDP during a loop. `UndeclaredDelayOfOneIterationGivesTheSameCommits` is the proof.
 

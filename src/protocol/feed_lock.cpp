@@ -69,7 +69,8 @@ std::optional<FeedLock> update_lock(std::optional<FeedLock> lock, const Commit& 
 }
 
 Duration limit_lag(Duration max_lag, const SearchResult& result) {
-  if (result.covered_lags.max < max_lag) return max_lag;
+  // A search pauses at the start of a match that has yet to arrive whole, so ending near `max_lag` refutes nothing.
+  if (result.covered_lags.max < std::min(max_lag + kMaxArrivalJitter, kUnknownLag.max)) return max_lag;
   Duration lag = result.covered_lags.min;
   // Arrival times vary, so the match that has set `max_lag` may be slightly above it here.
   for (const Alignment& match : result.matches) {

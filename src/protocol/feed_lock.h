@@ -11,6 +11,9 @@ namespace braidcast {
 // Counts the bytes of one publisher's input.
 using InputOffset = std::uint64_t;
 
+// Between the lags of two segments at one alignment.
+inline constexpr Duration kMaxArrivalJitter = 250ms;
+
 // A relation between a run and the input under which a published segment has matched.
 struct Alignment {
   std::uint64_t displacement = 0;  // The input's offset minus the run's, modulo 2^64.

@@ -13,8 +13,6 @@ constexpr Duration kMinSwitchGap = 1ms;
 constexpr Duration kMaxEndWithdrawalDelay = 3s;
 // An input that begins this shortly before an end is too late to continue that stream, so all of it is the next one.
 constexpr Duration kMaxStartOverlap = 1s;
-// Between the lags of two segments at one alignment.
-constexpr Duration kMaxArrivalJitter = 250ms;
 
 // Whether one run of the input has all the timestamps of `commit`, and so would have its bytes if it were a copy.
 bool covers_timestamps(const InputBuffer& buffer, const Commit& commit) {

@@ -158,6 +158,28 @@ TEST(ContinuitySeedTest, KnownIssueEarlyCopyThatLocksInAFirstIterationRepeatsMed
   EXPECT_EQ(simulate_scenario(kText).report.diagnostics.at("continuity/defects/repetitions"), 1);
 }
 
+TEST(ContinuitySeedTest, MatchThatIsStillArrivingDoesNotRefuteItsLag) {
+  constexpr std::string_view kText = R"(
+    seed = 940310
+    duration_s = 19
+    stream = {bitrate_kbps = 300}
+    publisher = {site = "east", standby = true, standby_site = "east", standby_offset_ms = 4849}
+    encoder = [{action = "loop", at_s = 0, duration_s = 19, period_s = 12}]
+    seeders = [
+      {name = "edge", site = "east", count = 3, upload_cap_mbps = 50},
+      {name = "other", site = "east", count = 3, upload_cap_mbps = 50},
+    ]
+    viewers = [{name = "home", count = 1}]
+    faults = [
+      {at_s = 6.1, duration_s = 1.28, action = "kill", target = "east", count = "all"},
+      {at_s = 12.97, duration_s = 0.57, action = "lose_feed", target = "active_publisher"},
+      {at_s = 13.49, duration_s = 4.91, action = "kill", target = "edge", count = "all"},
+      {at_s = 13.49, duration_s = 4.91, action = "kill", target = "other", count = "all"},
+    ]
+  )";
+  expect_true_reports(kText);
+}
+
 TEST(ContinuitySeedTest, LateCopyFromBeforeAnEncoderRestartRepeatsNothing) {
   constexpr std::string_view kText = R"(
     seed = 900977
