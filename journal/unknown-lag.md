@@ -104,6 +104,9 @@ Seeds 940001 to 941000 of `continuity` have no repeat, unreported loss or false 
 two repeats on SRT feeds, which the earlier code has too. One was a tie: a search pauses at the start of a match that is still arriving, and had then covered exactly the lag that it
 refuted. `limit_lag` now needs 250 ms more. The other is an early copy that locks in a loop's first iteration, and is a known issue.
 
+The last run, of seeds 950001 to 951000, has no repeat, unreported loss, false bound or wrong sum within 12 s in `continuity`, and one wide bound. `copies` has one repeat (950062), which the earlier code has too:
+a pipe ends a second after a restart of all servers, and a standby that is 8 s late on a loop takes its rest for new media. It also has two wrong sums and three needless gaps, which were not traced.
+
 What remains unknown is a restart on SRT, RTMP or a pipe, and a standby that joins those or unicast UDP during a loop. `UndeclaredDelayOfOneIterationGivesTheSameCommits` is the proof.
 
 ## A late standby's first 24 s
