@@ -9,6 +9,7 @@ import argparse
 import collections
 import dataclasses
 import json
+import random
 import re
 import subprocess
 import sys
@@ -31,6 +32,9 @@ class Window:
     path: Path
     offset_s: int
     rates: Rates  # With the warm-up.
+
+    def write_trace(self, path: Path) -> None:
+        path.write_text("".join(f"{time_s:.6f} {rate_mbps}\n" for time_s, rate_mbps in self.rates))
 
 
 def read_rates(path: Path) -> Rates:
@@ -56,14 +60,16 @@ def cut_windows(path: Path, arguments: argparse.Namespace) -> list[Window]:
     window_s = arguments.window_s
     if rates[-1][0] < window_s:
         print(f"{path}: omitted, shorter than --window-s {window_s}", file=sys.stderr)
-    for offset_s in range(0, int(rates[-1][0]) - window_s + 1, window_s)[:arguments.max_windows]:
+    for offset_s in range(0, int(rates[-1][0]) - window_s + 1, window_s)[arguments.first_window:][:arguments.max_windows]:
         periods = [(max(start_s - offset_s, 0), min(end_s - offset_s, window_s), rate_mbps)
                    for (start_s, rate_mbps), (end_s, _) in zip(rates, rates[1:])
                    if end_s > offset_s and start_s < offset_s + window_s]
         mean_mbps = sum((end_s - start_s) * rate_mbps for start_s, end_s, rate_mbps in periods) / window_s
+        phase_s = random.Random(f"{arguments.seed} {path.name} {offset_s}").random() if arguments.random_phase else 0
+        warmup_s = WARMUP_S + round(phase_s, 3)
         windows.append(Window(path, offset_s, [
             (0, max(mean_mbps, 3 * arguments.bitrate_kbps / 1000)),
-            *((WARMUP_S + start_s, rate_mbps) for start_s, _, rate_mbps in periods), (WARMUP_S + window_s, 0)]))
+            *((warmup_s + start_s, rate_mbps) for start_s, _, rate_mbps in periods), (warmup_s + window_s, 0)]))
     return windows
 
 
@@ -71,8 +77,7 @@ def replay_windows(windows: list[Window], arguments: argparse.Namespace) -> list
     segment_count = arguments.window_s - arguments.live_delay_ms // 1000
     with tempfile.TemporaryDirectory() as directory:
         for index, window in enumerate(windows):
-            Path(directory, f"{index}.trace").write_text(
-                "".join(f"{time_s:.6f} {rate_mbps}\n" for time_s, rate_mbps in window.rates))
+            window.write_trace(Path(directory, f"{index}.trace"))
         scenario_path, report_path = Path(directory, "traces.toml"), Path(directory, "report.json")
         scenario_path.write_text(format_scenario({
             "seed": arguments.seed, "duration_s": WARMUP_S + segment_count,
@@ -109,28 +114,41 @@ def print_summary(results: list[Table]) -> None:
         print(f"{name:20}" + "".join(f"{total:15}" for total in totals) + f"{overhead_ratio:15.1%}")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+def add_window_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("traces", nargs="+", type=Path, help="trace files, or directories of them")
-    parser.add_argument("--braidcast", type=Path, default=REPOSITORY_DIRECTORY / "build" / "braidcast",
-                        help="executable to test")
     for name, default, description in (
-            ("--window-s", 110, "length of each window"), ("--max-windows", 1, "windows per trace, from its start"),
-            ("--batch-size", 40, "viewers per run"), ("--jobs", 1, "simulations that run at once"),
-            ("--bitrate-kbps", 4000, "media rate of the stream"), ("--live-delay-ms", 4000, "live delay"),
+            ("--window-s", 110, "length of each window"), ("--first-window", 0, "index of each trace's first window"),
+            ("--max-windows", 1, "windows per trace"), ("--live-delay-ms", 4000, "live delay"),
             ("--rtt-ms", 50, "round trip without queueing"), ("--queue-kb", 750, "size of each downlink's queue"),
             ("--seed", 1, "seed of the scenarios")):
         parser.add_argument(name, type=int, default=default, help=description)
     parser.add_argument("--loss-percent", type=float, default=0, help="random loss in each direction")
-    parser.add_argument("--lab", action="store_true", help="run real processes in real time instead of the simulator")
-    parser.add_argument("--report", type=Path, help="JSON file for the result of each window")
-    arguments = parser.parse_args()
+    parser.add_argument("--random-phase", action="store_true",
+                        help="delay each window by up to 1 s, so that its whole seconds are not the ends of segments")
 
+
+def list_windows(arguments: argparse.Namespace) -> list[Window]:
     paths = [file for path in arguments.traces for file in (sorted(path.rglob("[!.]*")) if path.is_dir() else [path])
              if not file.is_dir()]
     windows = [window for path in paths for window in cut_windows(path, arguments)]
     if not windows:
-        parser.error(f"no trace lasts --window-s {arguments.window_s}")
+        sys.exit(f"no trace has a window of --window-s {arguments.window_s} at --first-window {arguments.first_window}")
+    return windows
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add_window_arguments(parser)
+    parser.add_argument("--braidcast", type=Path, default=REPOSITORY_DIRECTORY / "build" / "braidcast",
+                        help="executable to test")
+    parser.add_argument("--batch-size", type=int, default=40, help="viewers per run")
+    parser.add_argument("--jobs", type=int, default=1, help="simulations that run at once")
+    parser.add_argument("--bitrate-kbps", type=int, default=4000, help="media rate of the stream")
+    parser.add_argument("--lab", action="store_true", help="run real processes in real time instead of the simulator")
+    parser.add_argument("--report", type=Path, help="JSON file for the result of each window")
+    arguments = parser.parse_args()
+
+    windows = list_windows(arguments)
     batches = [windows[index:index + arguments.batch_size] for index in range(0, len(windows), arguments.batch_size)]
     with ThreadPoolExecutor(1 if arguments.lab else arguments.jobs) as executor:
         results = [result for batch in executor.map(lambda batch: replay_windows(batch, arguments), batches)

@@ -87,7 +87,9 @@ class PacketSystem(System):
 class Srt(PacketSystem):
     def _make_url(self, host: str, mode: str) -> str:
         latency_ms = round(self.context.live_delay_s * 1000)
-        return f"srt://{host}:{PORT}?mode={mode}&latency={latency_ms}&conntimeo=10000&{self.parameters}"
+        # The default idle timeout of 5 s would add a reconnection to each longer outage.
+        timeouts = "conntimeo=10000&peeridletimeo=60000"
+        return f"srt://{host}:{PORT}?mode={mode}&latency={latency_ms}&{timeouts}&{self.parameters}"
 
     def make_sender_command(self, host: str, source_port: int) -> list[str]:
         return ["srt-live-transmit", "-q", f"udp://127.0.0.1:{source_port}",

@@ -71,7 +71,8 @@ def run_trial(trial: Trial) -> TrialResult:
         assert scorer.popen.stdin is not None
         tap_descriptor = scorer.popen.stdin.fileno() if trial.system_type.is_scored_on_the_wire else None
         first_fault_time_s = start_s + WARMUP_SEGMENT_COUNT + FIRST_FAULT_S + trial.seed * 0.37 % 1
-        link = EmulatedLink(sandbox, servers, viewer, trial.link_class, trial.seed, tap_descriptor, first_fault_time_s)
+        link = EmulatedLink(sandbox, servers, viewer, trial.link_class, trial.seed, tap_descriptor, first_fault_time_s,
+                            start_s)
         viewer.configure_network(f"address add {VIEWER_HOST}/32 dev tun0")
         system = trial.create_system(Context(sandbox, servers, viewer, scorer, start_s, trial.live_delay_s,
                                              trial.link_class.rtt_ms, trial.has_kills))

@@ -3,6 +3,7 @@
 import bisect
 from collections import Counter
 from dataclasses import asdict, dataclass
+from pathlib import Path
 
 from harness.sandbox import Namespace, Sandbox
 from harness.stream import make_tool_command
@@ -20,6 +21,8 @@ class LinkClass:
     outage_s: float = 0  # The duration of a total outage that recurs every OUTAGE_INTERVAL_S.
     uplink_mbps: float = 5
     queue_ms: float = 100
+    downlink_trace: Path | None = None  # Replaces downlink_mbps, and queue_kb then replaces the downlink's queue_ms.
+    queue_kb: float = 750
 
     def format_label(self) -> str:
         bursts = f" in bursts of {self.loss_burst_packets:g}" if self.loss_burst_packets > 1 else ""
@@ -32,13 +35,14 @@ class EmulatedLink:
 
     def __init__(self, sandbox: Sandbox, servers: Namespace, viewer: Namespace, link_class: LinkClass, seed: int,
                  tap_descriptor: int | None = None, first_outage_time_s: float | None = None,
-                 has_link_per_address: bool = False) -> None:
+                 trace_start_s: float | None = None, has_link_per_address: bool = False) -> None:
         for namespace in (servers, viewer):
             namespace.configure_network("tuntap add tun0 mode tun", "link set tun0 up",
                                         f"link set tun0 txqueuelen {DEVICE_QUEUE_LENGTH}", "route add default dev tun0")
         command = make_tool_command("link_emulator", server_namespace=servers.name, viewer_namespace=viewer.name,
                                     seed=seed, tap_descriptor=tap_descriptor, first_outage_time_s=first_outage_time_s,
-                                    outage_interval_s=OUTAGE_INTERVAL_S, link_per_address=has_link_per_address,
+                                    outage_interval_s=OUTAGE_INTERVAL_S, trace_start_s=trace_start_s,
+                                    link_per_address=has_link_per_address,
                                     **asdict(link_class))
         self._process = sandbox.start_process(servers, command, descriptors=[tap_descriptor] if tap_descriptor else [])
 

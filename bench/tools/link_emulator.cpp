@@ -11,8 +11,10 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cmath>
 #include <deque>
+#include <fstream>
 #include <map>
 #include <random>
 #include <unordered_map>
@@ -45,6 +47,9 @@ struct Config {
   double max_loss_percent = 0;
   double max_rtt_ms = 0;
   double max_downlink_mbps = 0;
+  std::string downlink_trace;
+  double trace_start_s = 0;
+  double queue_kb = 750;
   double outage_s = 0;
   double first_outage_time_s = 0;
   double outage_interval_s = INFINITY;
@@ -54,22 +59,60 @@ struct Config {
 
 using Packet = std::vector<std::uint8_t>;
 
-// One direction: a drop-tail queue, a fixed rate, random loss (so a lost packet still uses capacity), then a delay.
+// A drop-tail queue that drains at a piecewise constant rate. The first and the last rate last forever.
+class Queue {
+ public:
+  Queue(double rate_mbps, double queue_ms) : rates_{{0, rate_mbps * 1e6 / 8}}, max_size_(rate_mbps * queue_ms * 125) {}
+
+  // Each line of the trace has a time in seconds and a rate in Mbit/s.
+  explicit Queue(const Config& config) : max_size_(config.queue_kb * 1000) {
+    std::ifstream file(config.downlink_trace);
+    for (double time_s = 0, rate_mbps = 0; file >> time_s >> rate_mbps;)
+      rates_[rates_.empty() ? 0 : config.trace_start_s + time_s] = rate_mbps * 1e6 / 8;
+    if (rates_.empty() || !file.eof())
+      throw std::runtime_error(config.downlink_trace + ": expected lines of a time and a rate");
+  }
+
+  // Returns when the packet's last byte leaves, or nothing if the queue drops it.
+  std::optional<double> enqueue_packet(double now_s, double size) {
+    for (; !departures_.empty() && departures_.front().first <= now_s; departures_.pop_front())
+      size_ -= departures_.front().second;
+    if (size_ > max_size_) return std::nullopt;
+    size_ += size;
+    const double start_s = departures_.empty() ? now_s : departures_.back().first;
+    return departures_.emplace_back(find_end_time_s(start_s, size), size).first;
+  }
+
+ private:
+  [[nodiscard]] double find_end_time_s(double time_s, double size) const {
+    auto next = rates_.upper_bound(time_s);
+    for (; next != rates_.end(); time_s = next++->first) {
+      const double capacity = std::prev(next)->second * (next->first - time_s);
+      if (size <= capacity) break;
+      size -= capacity;
+    }
+    return time_s + size / std::prev(next)->second;
+  }
+
+  std::map<double, double> rates_;  // Bytes per second, by start time.
+  double max_size_;
+  double size_ = 0;
+  std::deque<std::pair<double, double>> departures_;  // The time and the size of each queued packet.
+};
+
+// One direction: a Queue, random loss (so a lost packet still uses capacity), then a delay.
 // An outage loses every packet that leaves the queue while it lasts.
 class Direction {
  public:
-  Direction(const Config& config, double rate_mbps, int seed)
-      : config_(config), bytes_per_s_(rate_mbps * 1e6 / 8), random_(seed) {}
+  Direction(const Config& config, Queue queue, int seed) : config_(config), queue_(std::move(queue)), random_(seed) {}
 
   void enqueue_packet(double now_s, const Packet& packet) {
-    const double start_s = std::max(now_s, idle_time_s_);
-    if (start_s - now_s > config_.queue_ms / 1000) return;
-    idle_time_s_ = start_s + static_cast<double>(packet.size()) / bytes_per_s_;
-    if (draw_loss() || is_in_outage(idle_time_s_)) return;
+    const std::optional<double> end_s = queue_.enqueue_packet(now_s, static_cast<double>(packet.size()));
+    if (!end_s || draw_loss() || is_in_outage(*end_s)) return;
     // A packet also waits for those before it, so jitter does not reorder.
     const double jitter_ms =
         config_.jitter_ms > 0 ? std::uniform_real_distribution(0.0, config_.jitter_ms)(random_) : 0;
-    packets_.emplace_back(idle_time_s_ + (config_.rtt_ms / 2 + jitter_ms) / 1000, packet);
+    packets_.emplace_back(*end_s + (config_.rtt_ms / 2 + jitter_ms) / 1000, packet);
   }
 
   std::optional<Packet> dequeue_packet(double now_s) {
@@ -98,10 +141,9 @@ class Direction {
   }
 
   Config config_;
-  double bytes_per_s_;
+  Queue queue_;
   std::mt19937_64 random_;
   bool was_lost_ = false;
-  double idle_time_s_ = 0;
   std::deque<std::pair<double, Packet>> packets_;
 };
 
@@ -119,8 +161,9 @@ class LinkTable {
     const auto [entry, is_new] = indexes_.try_emplace(config_.has_link_per_address ? viewer_address : 0, links_.size());
     if (is_new) {
       const Config config = config_.has_link_per_address ? draw_config() : config_;
-      links_.push_back(
-          {{config, config.downlink_mbps, 2 * config.seed}, {config, config.uplink_mbps, 2 * config.seed + 1}});
+      const Queue queue = config.downlink_trace.empty() ? Queue(config.downlink_mbps, config.queue_ms) : Queue(config);
+      links_.push_back({{config, queue, 2 * config.seed},
+                        {config, Queue(config.uplink_mbps, config.queue_ms), 2 * config.seed + 1}});
     }
     return links_[entry->second];
   }
@@ -248,6 +291,9 @@ int main(int argc, char** argv) {
                       {"--max-loss-percent", &config.max_loss_percent, "Each link draws its loss up to this"},
                       {"--max-rtt-ms", &config.max_rtt_ms, "Each link draws its round trip up to this"},
                       {"--max-downlink-mbps", &config.max_downlink_mbps, "Each link draws its rate up to this"},
+                      {"--downlink-trace", &config.downlink_trace, "File of times and rates for the downlink"},
+                      {"--trace-start-s", &config.trace_start_s, "The trace's time 0 on the monotonic clock"},
+                      {"--queue-kb", &config.queue_kb, "Drop-tail queue of a downlink with a trace"},
                       {"--outage-s", &config.outage_s, "Duration of each total outage of both directions"},
                       {"--first-outage-time-s", &config.first_outage_time_s, "On the monotonic clock"},
                       {"--outage-interval-s", &config.outage_interval_s, "From the start of one outage to the next"},
