@@ -40,7 +40,7 @@ void JobTable::add_job(TimePoint now, const Path& path, const PendingJob& job, i
   timed_job.packet_interval = path.get_packet_interval();
   get_path(path).add_job(timed_job, request_copy_count);
   Download& download = *find_download(downloads_, job.segment);
-  BRAIDCAST_ASSERT(!download.is_abandoned || job.is_probe);
+  BRAIDCAST_ASSERT(!download.is_abandoned);
   PartDownload& part = download.get_part(job.part_index);
   const PacketMask repeated = part.requested & job.packets;
   download.first_request_time = std::min(download.first_request_time, job.send_time);

@@ -15,6 +15,7 @@ constexpr double kPriorPacketCount = 150;
 // Allows for jitter and for the time that the answer takes to cross the home link.
 constexpr Duration kAnswerMargin = 20ms;
 constexpr Duration kMaxEntryDelay = 250ms;  // Of a job that waits for its part, beyond the prediction.
+constexpr int kAmpleRoundCount = 12;
 
 // The upper median. Requires a path.
 template <typename Projection>
@@ -96,8 +97,13 @@ bool NetworkState::is_pool_saturated() const {
 }
 
 bool NetworkState::is_queued_on_link(const Path& path, const PendingJob& job) const {
-  return link.is_buffering() && job.part_index != kCommitPartIndex && job.sent_report_time == kNever &&
-         link.get_queue().may_hold(path.predict_entry_time(job) + kMaxEntryDelay);
+  if (job.part_index == kCommitPartIndex || job.sent_report_time != kNever) return false;
+  const DownlinkQueue& queue = link.get_queue();
+  if (link.is_buffering()) return queue.may_hold(path.predict_entry_time(job) + kMaxEntryDelay);
+  // The first stall of a link looks like a failed sender. The poll that tells them apart takes one repair round.
+  const bool lacks_tail = std::bit_width(job.received) < std::bit_width(job.packets);
+  return link.is_variable() && lacks_tail && queue.may_hold(path.predict_entry_time(job)) && pool_delay == 0ms &&
+         !path.is_near_capacity() && compute_round_count(job.send_time, job.deadline) >= kAmpleRoundCount;
 }
 
 bool NetworkState::is_answer_queued(const Path& path) const {

@@ -14,6 +14,7 @@ constexpr Duration kMaxLateness = 400ms;
 constexpr double kLatenessDecay = 0.97;  // Per burst: a peak halves in about 6 s.
 // A delay that all samples of such a window exceed is a longer route's, or a standing queue's.
 constexpr Duration kRouteWindowDuration = 1500ms;
+constexpr Duration kUplinkRouteDuration = 10s;  // Without the downlink's evidence. Fewer copies drain a queue sooner.
 constexpr int kRouteWindowBurstCount = 5;
 constexpr int kRouteWindowRequestCount = 3;
 constexpr Duration kMinRouteChange = 4ms;  // Less does not pass for a queue.
@@ -32,7 +33,8 @@ constexpr std::uint32_t kMaxAcknowledgedCount = 32;  // What a Status covers.
 void PathEstimates::add_rtt(Duration rtt) {
   rtt = std::clamp(rtt, kMinRtt, kMaxRtt);
   rtt_ = has_rtt_ ? rtt_ + (rtt - rtt_) / 4 : rtt;
-  base_rtt_ = has_rtt_ ? std::min(rtt, base_rtt_ + (rtt - base_rtt_) / kInverseBaseRttGain) : rtt;
+  const Duration max_rise = is_link_buffering_ ? 0us : (rtt - base_rtt_) / kInverseBaseRttGain;
+  base_rtt_ = has_rtt_ ? std::min(rtt, base_rtt_ + max_rise) : rtt;
   last_rtt_ = rtt;
   has_rtt_ = true;
 }
@@ -65,6 +67,16 @@ void PathEstimates::add_request_delay(TimePoint now, std::uint32_t delay_us) {
   const Duration difference = std::min(std::chrono::abs(request_queue_delay_ - previous_delay), kMaxJitterSpread);
   request_delay_noise_ += (difference - request_delay_noise_) / 16;
   max_request_queue_delay_ = std::max(max_request_queue_delay_, request_queue_delay_);
+  if (request_queue_delay_ < kMinRouteChange) {
+    request_excess_ = {};
+    return;
+  }
+  request_excess_ = {std::min(request_excess_.start_time, now),
+                     std::min(request_excess_.min_delay, request_queue_delay_)};
+  if (now - request_excess_.start_time < kUplinkRouteDuration) return;
+  const Duration increase = std::exchange(request_excess_, {}).min_delay;
+  raise_base_delays(0us, increase);
+  request_queue_delay_ -= increase;
 }
 
 // A download fills only the downlink's queue, whose delay then varies. A lasting delay is therefore the route's if it
@@ -116,6 +128,7 @@ void PathEstimates::raise_base_delays(Duration downlink_increase, Duration uplin
   base_rtt_ = std::min(base_rtt_ + downlink_increase + uplink_increase, std::max(base_rtt_, last_rtt_));
   downlink_delay_.restart_window(downlink_increase);
   uplink_delay_.restart_window(uplink_increase);
+  max_request_queue_delay_ = std::max(max_request_queue_delay_ - uplink_increase, 0us);
 }
 
 void PathEstimates::clear_delays() {

@@ -19,7 +19,7 @@ struct BurstSample {
   std::optional<DataRate> arrival_rate;     // Of packets that left back to back: the rate of the narrowest link.
   bool is_train = false;                    // Its packets left one by one, and `queue_delay` is that of the last.
   bool is_split = false;                    // It left in several bursts.
-  bool is_probe = false;                    // As in PendingJob.
+  bool has_status = true;                   // The Status that follows it has arrived.
   int sender_burst_size = kPacketsPerPart;  // The most packets that its sender lets leave back to back.
 };
 
@@ -59,6 +59,8 @@ class PathEstimates {
   [[nodiscard]] Duration get_request_jitter() const { return 3 * request_delay_noise_; }
   // Whether the home link drops the tails of bursts, as a full queue does.
   void set_tail_loss(bool has_tail_loss) { has_tail_loss_ = has_tail_loss; }
+  // While the home link is buffering, no longer round trip raises the base.
+  void set_link_buffering(bool is_buffering) { is_link_buffering_ = is_buffering; }
   // For a sender whose clock may have a new offset.
   void clear_delays();
   // Returns each change once. It is known only a second or two later.
@@ -92,6 +94,12 @@ class PathEstimates {
   [[nodiscard]] DataRate get_receive_rate(TimePoint now) const;
 
  private:
+  // Successive samples that have all exceeded the base delay.
+  struct Excess {
+    TimePoint start_time = kNever;
+    Duration min_delay = Duration::max();
+  };
+
   // Returns by how much it has raised the base delay.
   Duration detect_route_change(TimePoint now);
   void raise_base_delays(Duration downlink_increase, Duration uplink_increase);
@@ -101,6 +109,7 @@ class PathEstimates {
   Duration last_rtt_ = rtt_;
   bool has_rtt_ = false;
   bool has_tail_loss_ = false;
+  bool is_link_buffering_ = false;
   Duration peak_lateness_ = 30ms;  // Until it is measured: a busy seeder's usual delay.
   TimePoint spurious_timeout_time_ = kDistantPast;
   BaseDelay downlink_delay_;
@@ -109,6 +118,7 @@ class PathEstimates {
   std::optional<RouteChange> route_change_;
   Duration queue_delay_{};
   Duration request_queue_delay_{};
+  Excess request_excess_;
   Duration request_delay_noise_{};
   Duration max_request_queue_delay_{};
   LossEstimator recent_loss_{120};

@@ -22,7 +22,6 @@ struct PendingJob {
   // At the sender's cap when it was requested. If the cap falls, it times out and moves to a faster sender.
   Duration packet_interval{};
   bool is_acknowledged = false;
-  bool is_probe = false;          // It only measures the link.
   bool may_arrive_late = false;   // It is a repair, and the home link has room for it at any time.
   bool awaits_next_part = false;  // It leaves together with the next job, which is for the next part.
   bool spans_pause = false;       // Of the client, so its timing and loss say nothing about the path.

@@ -24,8 +24,13 @@ class StreamProfile {
   }
   // A packet count that the next segment is unlikely to exceed.
   [[nodiscard]] int get_high_packet_count() const { return high_packet_count_; }
+  // With no new part for this long, the publisher has stalled. The margin covers a lost request.
+  [[nodiscard]] Duration get_part_timeout() const {
+    return 2 * (segment_duration_ * kPacketsPerPart / get_mean_packet_count()) + kStallMargin;
+  }
 
  private:
+  static constexpr Duration kStallMargin = 300ms;
   static constexpr int kSampleCount = 16;
   static constexpr int kHeldSampleCount = 64;
 

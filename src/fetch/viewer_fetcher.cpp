@@ -16,7 +16,6 @@ constexpr Duration kDeadlineTolerance = 100ms;  // More than the clock estimate 
 constexpr Duration kIdleDuration = 1500ms;
 // A seeder that is several hops from the publisher has a part this long after the first.
 constexpr Duration kMaxReplicationDelay = 400ms;
-constexpr Duration kStallMargin = 300ms;  // Beyond the time of two parts. It covers a lost request.
 // A playing viewer's requests are its only keep-alives, and its polls back off so that a stalled pool can recover.
 constexpr PollIntervals kViewerPollIntervals{2200ms, 120ms, 600ms, 0.75};
 constexpr Duration kStalledRequestInterval = 600ms;  // To each sender of a stalled pool.
@@ -141,8 +140,7 @@ TimePoint ViewerFetcher::get_commit_due_time() const {
     if (const int count = download.get_known_part_count())
       part_time = std::max(part_time, download.get_known_time(count - 1));
   }
-  const Duration part_interval = duration * kPacketsPerPart / state_.subscription.profile.get_mean_packet_count();
-  return std::clamp(part_time + 2 * part_interval + kStallMargin + 2 * state_.pool_delay,
+  return std::clamp(part_time + state_.subscription.profile.get_part_timeout() + 2 * state_.pool_delay,
                     get_newest_commit_time() + duration, get_newest_commit_time() + duration * 3 / 2);
 }
 

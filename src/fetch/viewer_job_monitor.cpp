@@ -34,7 +34,6 @@ void poll_two_senders(Path& path, Paths& paths) {
 }  // namespace
 
 TimePoint ViewerJobMonitor::probe_link_queue(TimePoint now, Paths& paths) const {
-  if (!link_.is_buffering()) return kNever;
   TimePoint next_time = kNever;
   for (auto& path : paths) {
     const TimePoint silence_time = link_.get_queue().get_arrival_time() + path->get_estimates().get_timeout_margin();
@@ -90,7 +89,7 @@ void ViewerJobMonitor::record_sent_job(TimePoint now, Path& path, const PendingJ
   BurstSample sample{job.send_time, job.packets, job.received, job.burst_offset, job.queue_delay};
   const int received_count = std::popcount(job.received);
   sample.is_train = job.train_interval > 0us;
-  sample.is_probe = job.is_probe;
+  sample.has_status = job.sent_report_time < job.last_arrival_time + kReorderingWindow;
   DataRate arrival_rate = job.last_burst_rate;
   // An overflow takes the Status that tells whether the sender split the burst.
   const bool is_whole =

@@ -58,9 +58,14 @@ void ProbeScheduler::send_probes(TimePoint now, bool is_urgent, bool needs_grant
     urgency_start_time_ = now;
   }
   if (is_urgent && needs_grants && std::ranges::any_of(state.paths, &Path::is_suspected)) urgency_start_time_ = now;
+  // Welcomes that queue in a stalled link would take the time of media when it returns.
+  const bool may_be_queued = state.link.is_variable() && !state.paths.empty() &&
+                             senders_.get_contact().get_contact_time() <= state.link.get_queue().get_arrival_time() &&
+                             state.link.get_queue().may_hold(urgent_probe_time_ + state.shortest_rtt);
   // Backs off, so that viewers who cannot be served do not become a load themselves.
   const Duration urgent_interval =
-      std::clamp<Duration>((now - urgency_start_time_) / (needs_grants ? 32 : 8), 120ms, 1s);
+      may_be_queued ? kSweepDuration / 2
+                    : std::clamp<Duration>((now - urgency_start_time_) / (needs_grants ? 32 : 8), 120ms, 1s);
   if (is_urgent && now - urgent_probe_time_ >= urgent_interval) {
     urgent_probe_time_ = now;
     int probe_count = shortage == Shortage::kNone && !needs_grants ? 1 : kShortageProbeCount;

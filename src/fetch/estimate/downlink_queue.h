@@ -1,17 +1,24 @@
 #pragma once
 
+#include <vector>
+
+#include "fetch/estimate/link_capacity_estimator.h"
 #include "fetch/path.h"
 
 namespace braidcast {
+
+// For this long after a fade or a step of its capacity, a link is expected to change again.
+inline constexpr Duration kVariableLinkWindow = 30s;
 
 // Follows the first-in, first-out queue that all paths share on the home link. A datagram's entry time is when it would
 // have arrived without that queue. See journal/fading-links.md.
 class DownlinkQueue {
  public:
-  // `min_entry_time` is a lower bound.
-  void add_packet(TimePoint now, PathId path, TimePoint min_entry_time);
-  // A Status ends a burst. `queue_delay` follows from its sender's timestamp.
-  void add_status(TimePoint now, PathId path, Duration queue_delay);
+  // Both return the busy period that the datagram ends, if any. `min_entry_time` is a lower bound.
+  std::optional<BusyPeriod> add_packet(TimePoint now, PathId path, TimePoint min_entry_time);
+  // A Status ends a burst. `queue_delay` follows from its sender's timestamp. `follows_step` says that the capacity has
+  // just changed.
+  std::optional<BusyPeriod> add_status(TimePoint now, PathId path, Duration queue_delay, bool follows_step);
   // For a link that has turned out to drop what it cannot carry.
   void clear_buffering() { long_delay_time_ = kDistantPast; }
 
@@ -25,8 +32,6 @@ class DownlinkQueue {
   // Whether the link is still delivering an old backlog for which no job waits.
   [[nodiscard]] bool has_expired_backlog(TimePoint now) const;
   [[nodiscard]] TimePoint get_arrival_time() const { return arrival_time_; }
-  // The rate of the media while the queue is not empty.
-  [[nodiscard]] DataRate get_drain_rate() const;
 
  private:
   // The packets since the last Status.
@@ -34,10 +39,11 @@ class DownlinkQueue {
     int packet_count = 0;
     PathId path = 0;         // 0 if they are of several paths.
     Duration leading_gap{};  // Before the first of them.
+    Duration max_gap{};      // Between two of them.
   };
 
-  void classify_delay(TimePoint now, PathId path, TimePoint entry_time);
-  void finish_busy_period(TimePoint now, TimePoint entry_time);
+  void classify_delay(TimePoint now, PathId path, TimePoint entry_time, bool follows_step);
+  std::optional<BusyPeriod> finish_busy_period(TimePoint now, TimePoint entry_time);
 
   Burst burst_;
   TimePoint arrival_time_ = kDistantPast;  // Of the last datagram.
@@ -50,10 +56,7 @@ class DownlinkQueue {
   double own_delay_ratio_ = 0.5;  // Of the latest long delays, those that the viewer's own bursts explain.
 
   TimePoint period_end_time_ = kDistantPast;  // Of the last busy period.
-  int period_packet_count_ = 0;               // Since then.
-  // Exponentially weighted sums over the busy periods.
-  double drained_packet_count_ = 0;
-  double busy_seconds_ = 0;
+  std::vector<TimePoint> packet_times_;       // Of the arrivals since then.
 };
 
 }  // namespace braidcast

@@ -1,37 +1,51 @@
 #pragma once
 
-#include <array>
 #include <optional>
 
 #include "common/units.h"
 
 namespace braidcast {
 
-inline constexpr double kLinkUtilization = 0.96;  // The part of a measured capacity that media may take.
+// Of a sender's cap. For packets that arrive faster, the narrowest link may be the sender's own.
+inline constexpr double kMeasurableCapFraction = 0.7;
 
-// Estimates the rate of the home link from the rates at which the packets of bursts arrive.
+// A period in which the home link's queue was never empty.
+struct BusyPeriod {
+  int packet_count = 0;  // That arrived in it.
+  Duration duration{};
+};
+
+// The rate at which media arrives while the home link is busy.
+struct LinkCapacity {
+  DataRate rate;
+  double relative_error = 0;  // Of one busy period. Jitter causes it.
+};
+
+// The only estimator of the home link's capacity: packets per busy time. See journal/capacity-estimator.md.
 class LinkCapacityEstimator {
  public:
-  void add_sample(TimePoint now, DataRate arrival_rate);
-  // Replaces all samples.
-  void restart_estimate(TimePoint now, DataRate capacity);
-  // Reports traffic that yields no samples. An estimate expires only so that an idle viewer tries again.
-  void renew_estimate(TimePoint now);
-  [[nodiscard]] std::optional<DataRate> get_capacity(TimePoint now) const;
-  // Jitter makes most bursts slower than the link, so this is a rate that it probably has.
-  [[nodiscard]] DataRate get_median_rate() const { return median_rate_; }
-  // Whether the bursts' rates agree, as they do behind a bottleneck without jitter.
-  [[nodiscard]] bool is_consistent() const { return is_consistent_; }
+  // If the capacity has changed in a step, returns the lower of the two rates.
+  std::optional<DataRate> add_period(TimePoint now, const BusyPeriod& period, DataRate sender_cap);
+
+  // Empty if packets pass as fast as they are sent, as they do through a token bucket, and after an idle period.
+  [[nodiscard]] std::optional<LinkCapacity> get_capacity(TimePoint now) const;
+  // Whether it is empty for the first of those reasons.
+  [[nodiscard]] bool is_faster_than_senders() const { return is_faster_than_senders_; }
+  // The last estimate, however old it is, or 0.
+  [[nodiscard]] DataRate get_last_rate() const;
 
  private:
-  static constexpr int kSampleCount = 32;
+  // Exponentially weighted sums.
+  double packet_count_ = 0;
+  double busy_seconds_ = 0;
+  double period_count_ = 0;
 
-  std::array<float, kSampleCount> samples_{};  // Bytes per second.
-  std::int64_t sample_count_ = 0;
+  double noise_seconds_ = 0;       // The usual error of a period's predicted duration.
+  double last_residual_ = 0;       // The last such error, in units of the largest that noise explains.
+  double unmeasured_ratio_ = 0.5;  // Of the latest periods, those that only measured their sender.
+  int sample_count_ = 0;           // Up to the number over which the noise is averaged.
+  bool is_faster_than_senders_ = false;
   TimePoint sample_time_ = kDistantPast;
-  std::optional<DataRate> capacity_;
-  DataRate median_rate_;
-  bool is_consistent_ = false;
 };
 
 }  // namespace braidcast

@@ -10,28 +10,15 @@ namespace {
 
 constexpr Duration kShortQueueDelay = 15ms;
 
-// Of the measured capacity: for media and Statuses, and for media if the measurements disagree.
-constexpr double kPacingUtilization = 0.98;
-constexpr double kInexactUtilization = 0.9;
-constexpr double kShallowUtilization = 0.75;  // More must be shown to pass a shallow queue.
-// Of the stream's rate. A link below this cannot carry the stream and its repairs.
-constexpr double kMinSaturatedRateFactor = 1.1;
-constexpr int kPolicedIntervalCount = 5;
-// Bursts for this long after a new limit were planned under the old one.
-constexpr Duration kPlanningHorizon = 200ms;
-constexpr Duration kNegligibleJitter = 5ms;  // With less, one burst's arrival rate is a capacity.
+constexpr int kSharedIntervalCount = 5;
 constexpr Duration kIdleDuration = 1s;
 
 constexpr Duration kMaxTurnInterval = 1s;  // Another path may show a change of the route this much earlier.
 constexpr double kLossRiseErrorCount = 2;  // A false alarm only shortens the estimates' memory.
 constexpr Duration kLossRiseDelay = 5s;    // The requests show a rise of the random loss within this time.
 
-// Multiples of the stream's rate, for a backlog.
-constexpr double kMaxPacingFactor = 8;
-constexpr double kShallowPacingFactor = 3;
-// The pacing rate falls so that the viewer's own queue drains in this time, before CoDel or the detector reacts to it.
-constexpr Duration kDrainDuration = 400ms;
-constexpr double kMaxDrainShare = 0.15;
+constexpr double kInitialRateFactor =
+    8;  // Of the stream's rate: what a link is presumed to carry until it is measured.
 constexpr int kMinPacedBurstSize = 8;
 
 // A sender up to this multiple of the stream's rate splits bursts, which then lose no tail when they overflow the link.
@@ -40,9 +27,15 @@ constexpr Duration kSplitBurstDuration = 6ms;  // Of its cap: the longest burst 
 constexpr double kHeavyLossErrorCount = 4.5;   // In standard errors of independent loss.
 constexpr double kMaxOverflowRunLoss = 0.6;
 
-// On a buffering link, a window limits the queue, so the pacing rate may be high enough to show a recovery.
-constexpr double kDrainPacingGain = 1.25;
-constexpr Duration kMaxBufferingDelay = 200ms;  // A longer delay is over by the time that the window admits a request.
+constexpr Duration kMaxBufferingDelay = 50ms;  // A longer delay is over by the time that the window admits a request.
+// Of the stream's rate. Faster bursts are so short that two late wakeups of the viewer can pass for a step.
+constexpr double kMaxStepRateFactor = 4;
+constexpr double kMaxSlowRateFactor = 0.6;  // Of the stream's rate.
+constexpr Duration kRecoveryDuration =
+    10s;                                 // For this long, the loss of a link that was so slow passes for contention.
+constexpr Duration kStepDuration = 2s;   // Until the bursts that were planned before a step have left the queue.
+constexpr double kMaxExactError = 0.15;  // Of a capacity without jitter.
+constexpr double kAllowedPacingFactor = 1.2;  // Of the equation's rate.
 
 }  // namespace
 
@@ -60,7 +53,7 @@ bool LinkModel::needs_trains() const {
 }
 
 DataRate LinkModel::get_expected_rate() const {
-  return is_starting_ ? std::min(stream_rate_ * kMaxPacingFactor, link_rate_) : expected_rate_;
+  return is_starting_ ? std::min(stream_rate_ * kInitialRateFactor, rates_.link_rate) : rates_.expected_rate;
 }
 
 void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) {
@@ -71,25 +64,15 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
     // A burst at its sender's cap shows neither a bottleneck nor a higher rate.
     path.get_bottleneck_detector().add_burst(
         now, kMaxIpPacketSize * (received_count - 1), std::min(*sample.arrival_rate, path.get_upload_cap()),
-        std::min(get_demand() * PacingRate::kMinRateFactor, path.get_upload_cap()));
+        std::min(get_demand() * PacingController::kMinRateFactor, path.get_upload_cap()));
   }
   if (path.get_bottleneck_detector().has_bottleneck()) return;
-  const bool is_policer_shared = is_policed() && link_rate_ > stream_rate_ * kMinSaturatedRateFactor;
-  const Duration jitter = path.get_estimates().get_request_jitter();
-  if (is_limited() &&
-      recovery_detector_.add_burst(now, sample, {stream_rate_, get_random_loss(), jitter, is_policer_shared})) {
-    clear_limits();
-    // Trains measure nothing, so the backlog would otherwise be fetched at little more than the stream's rate.
-    if (sample.arrival_rate > stream_rate_ * 2 && sample.arrival_rate < kUnlimitedRate && jitter < kNegligibleJitter)
-      capacity_.restart_estimate(now, *sample.arrival_rate);
-  }
-  // A probe may overflow a short queue that paced packets pass.
-  if (sample.is_probe) return;
   activity_time_ = now;
-  if (sample.is_train) {
-    capacity_.renew_estimate(now);
-  } else {
-    measure_link(now, path, sample);
+  if (!sample.is_train) measure_link(now, path, sample);
+  // An overflow takes the Status that would have ended the busy period.
+  if ((!has_exact_periods(path) || !sample.has_status) && sample.arrival_rate && !sample.is_train && !is_buffering()) {
+    const int interval_count = (sample.is_split ? BurstSizer::kMinBurstSize : std::max(received_count, 2)) - 1;
+    add_busy_period(now, path, {interval_count, kMaxIpPacketSize * interval_count / *sample.arrival_rate});
   }
   // A burst among trains is a probe, which is expected to overflow.
   if (sample.send_time < evidence_time_ || (!sample.is_train && needs_trains())) return;
@@ -97,12 +80,22 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
   BurstSample timed_sample = sample;
   if (!sample.queue_delay && sample.is_split && !sample.is_train)
     timed_sample.queue_delay = path.get_rtt() - path.get_estimates().get_base_rtt();
-  pacing_search_.add_burst(now, timed_sample, get_demand(), get_random_loss());
+  const PacingController::Overflow overflow = pacing_.add_burst(now, timed_sample, get_state(now));
+  // Other flows' queue may pass for the path's base delay, so that only this shows them.
+  if (overflow == PacingController::Overflow::kShared) detector_.mark_contended();
+  if (overflow == PacingController::Overflow::kOwn && !detector_.is_contended()) discard_congestion_evidence(now);
+  if (overflow != PacingController::Overflow::kNone) {
+    burst_sizer_.clear_overflow();
+    link_loss_.clear_packets();
+  }
   link_loss_.add_packets(packet_count, lost_count);
   if (link_loss_.get_packet_count() >= kPacketsPerPart) is_starting_ = false;
   const PacketMask lost = sample.requested & ~sample.received;
   run_loss_.add_packets(std::popcount(lost << 1 & sample.requested), std::popcount(lost << 1 & lost));
-  if (detector_.add_burst(now, sample, burst_sizer_.is_overflowing())) finish_interval(now);
+  if (detector_.add_burst(now, sample, burst_sizer_.is_overflowing())) {
+    controller_->finish_interval(get_evidence());
+    detect_bucket_contention(now);
+  }
 
   controller_->add_burst(path, sample, get_evidence(), lost_count > 0 ? detector_.get_congestive_fraction() : 0);
 }
@@ -127,28 +120,36 @@ void LinkModel::measure_link(TimePoint now, const Path& path, const BurstSample&
     link_loss_.clear_packets();
     run_loss_.clear_packets();
     detector_.discard_evidence(now + path.get_rtt());
-    pacing_search_.restart_search(now);
+    pacing_.restart_search(now, get_demand());
     evidence_time_ = now + kPlanningHorizon;
   }
-  if (!sample.arrival_rate) return;
-  // A packet that is lost at random has taken its time on the link.
-  const double loss = 1 - static_cast<double>(std::popcount(sample.received)) / std::popcount(sample.requested);
-  const DataRate rate = *sample.arrival_rate / (has_shallow_queue() ? 1 : 1 - std::min(loss, get_random_loss()));
-  // Jitter disturbs a long burst less, so it counts several times.
-  for (int count = std::popcount(sample.requested); count > 0; count -= BurstSizer::kInitialBurstSize)
-    capacity_.add_sample(now, rate);
 }
 
-bool LinkModel::is_limited() const {
-  return features_.has_recovery_probes &&
-         (detector_.is_contended() || (!is_buffering() && link_rate_ < stream_rate_ * kMinSaturatedRateFactor));
+LinkState LinkModel::get_state(TimePoint now) const {
+  return {
+      .stream_rate = stream_rate_,
+      .random_loss = get_random_loss(),
+      .capacity = capacity_.get_capacity(is_buffering() ? queue_.get_arrival_time() : now),
+      .burst_rate =
+          capacity_.is_faster_than_senders() ? sender_cap_ * kMeasurableCapFraction : capacity_.get_last_rate(),
+      .is_buffering = is_buffering(),
+      .has_shallow_queue = has_shallow_queue(),
+      .has_own_overflow = (burst_sizer_.is_overflowing() || burst_sizer_.is_confirmed()) && !detector_.is_contended()};
 }
 
-void LinkModel::clear_limits() {
+void LinkModel::discard_congestion_evidence(TimePoint now) {
+  detector_.discard_evidence(now);
+  evidence_time_ = now + kPlanningHorizon;
+  shared_interval_count_ = 0;
+}
+
+void LinkModel::clear_limits(TimePoint now) {
+  // The other slow paths are still being found.
+  evidence_time_ = period_evidence_time_ = now + kStepDuration;
   detector_.clear_contention();
-  overflow_limiter_.remove_limit();
+  pacing_ = {};
   capacity_ = {};
-  burst_sizer_.clear_overflow();
+  burst_sizer_ = {};
   link_loss_.clear_packets();
 }
 
@@ -162,87 +163,79 @@ bool LinkModel::is_bucket_empty() const {
          detector_.get_excess_loss() / (needs_trains() ? 1 : 2);
 }
 
-// A policer has no queue, so other flows show only as loss that lasts although the pacing rate has fallen.
-void LinkModel::detect_policer_contention(TimePoint now) {
+// A policer has no queue, and one that is always full passes for the base delay. Other flows then show only as loss
+// that lasts although the pacing rate has fallen.
+void LinkModel::detect_bucket_contention(TimePoint now) {
   if (is_policed()) detector_.clear_baseline();
-  const bool is_policer_shared = has_policer_loss() && is_bucket_empty();
-  policed_interval_count_ = is_policer_shared ? policed_interval_count_ + 1 : 0;
-  if (policed_interval_count_ >= kPolicedIntervalCount && !needs_trains() && !detector_.is_contended()) {
+  const bool is_bucket_shared = has_bucket_loss() && is_bucket_empty();
+  shared_interval_count_ = is_bucket_shared ? shared_interval_count_ + 1 : 0;
+  if (shared_interval_count_ >= kSharedIntervalCount && !needs_trains() && !detector_.is_contended()) {
     // The viewer's own bursts may collide in the bucket, which single packets do not.
     burst_sizer_.shrink_to_minimum(now);
-    detector_.discard_evidence(now);
-    evidence_time_ = now + kPlanningHorizon;
-    policed_interval_count_ = 0;
+    discard_congestion_evidence(now);
   }
-  if (is_policer_shared && (policed_interval_count_ >= kPolicedIntervalCount || detector_.is_contended()))
+  if (is_bucket_shared && (shared_interval_count_ >= kSharedIntervalCount || detector_.is_contended()))
     detector_.mark_contended();
 }
 
-void LinkModel::finish_interval(TimePoint now) {
-  controller_->finish_interval(get_evidence());
-  const double excess_loss = std::min(detector_.get_interval_excess_loss(), 2 * (max_common_loss_ - get_random_loss()));
-  detect_policer_contention(now);
-  const DataRate delivery_rate = detector_.get_delivery_rate();
-  const bool is_overflowing =
-      burst_sizer_.is_overflowing() || (burst_sizer_.is_confirmed() && delivery_rate < stream_rate_);
-  const bool had_recent_limit = overflow_limiter_.has_recent_limit(now);
-  if (!overflow_limiter_.add_interval(now, {excess_loss, delivery_rate, is_overflowing, detector_.is_contended()}))
-    return;
-  // An overload that survives the limit is other flows' too, even if their queue passes for the path's base delay.
-  if (had_recent_limit) detector_.mark_contended();
-  burst_sizer_.clear_overflow();
-  link_loss_.clear_packets();
+// Under jitter, the short bursts of a slow link show no step when it recovers.
+bool LinkModel::detect_gradual_rise(TimePoint now) {
+  const std::optional<LinkCapacity> capacity = capacity_.get_capacity(now);
+  if (!capacity && !capacity_.is_faster_than_senders()) return false;
+  const DataRate rate = capacity ? capacity->rate : kUnlimitedRate;
+  if (rate < stream_rate_ * kMaxSlowRateFactor) slow_time_ = now;
+  return detector_.is_contended() && slow_time_ < now && now < slow_time_ + kRecoveryDuration;
+}
+
+void LinkModel::add_busy_period(TimePoint now, const Path& path, const BusyPeriod& period) {
+  if (path.get_bottleneck_detector().has_bottleneck() || now < period_evidence_time_) return;
+  const std::optional<DataRate> step_rate = capacity_.add_period(now, period, path.get_upload_cap());
+  if (step_rate.value_or(kUnlimitedRate) > stream_rate_ * kMaxStepRateFactor && !detect_gradual_rise(now)) return;
+  // The loss and the queue so far are those of bursts that were planned for another capacity.
+  step_time_ = now;
+  if (needs_trains()) burst_sizer_ = {};
+  if (is_buffering()) return;
+  pacing_.discard_overflow();
+  detector_.clear_contention();
+  discard_congestion_evidence(now);
+}
+
+void LinkModel::add_packet(TimePoint now, const Path& path, const PendingJob* job) {
+  pacing_.add_packet(now);
+  const TimePoint entry_time = job != nullptr ? path.predict_entry_time(*job) : kDistantPast;
+  if (const auto period = queue_.add_packet(now, path.get_id(), entry_time)) add_busy_period(now, path, *period);
 }
 
 void LinkModel::add_status(TimePoint now, const Path& path) {
-  if (features_.has_link_limits) queue_.add_status(now, path.get_id(), path.compute_status_delay(now));
+  if (!features_.has_link_limits) return;
+  const bool follows_step = now < step_time_ + kStepDuration;
+  const std::optional<BusyPeriod> period =
+      queue_.add_status(now, path.get_id(), path.compute_status_delay(now), follows_step);
+  const bool is_burst = has_exact_periods(path) && path.get_status().burst_packet_count >= BurstSizer::kMinBurstSize;
+  if (period && (is_burst || is_buffering())) add_busy_period(now, path, *period);
   // The Status of a split job does not show when its packets entered the queue.
   const bool splits_bursts = path.get_upload_cap() < stream_rate_ * kSplittingCapFactor;
-  if (has_shallow_queue() || get_loss() > kMaxRandomLoss || splits_bursts) queue_.clear_buffering();
+  const bool drops_packets =
+      (has_shallow_queue() && !has_recent_step()) || (get_loss() > kMaxRandomLoss && !follows_step);
+  if (splits_bursts || drops_packets) queue_.clear_buffering();
 }
 
-void LinkModel::follow_drain_rate(Paths& paths) {
-  link_rate_ = queue_.get_drain_rate() / (1 - get_random_loss());
-  pacing_rate_ = expected_rate_ =
-      std::clamp(link_rate_ * kDrainPacingGain, stream_rate_, stream_rate_ * kMaxPacingFactor);
-  is_starting_ = false;
-  for (auto& path : paths) {
-    path->get_estimates().discard_queue_delay(kMaxBufferingDelay);
-    path->get_bottleneck_detector() = {};
+void LinkModel::update_link_rates(TimePoint now, Paths& paths) {
+  const LinkState state = get_state(now);
+  rates_ = pacing_.compute_rates(now, state);
+  const bool is_constrained = rates_.link_rate < stream_rate_ * 2 || has_shallow_queue();
+  if (is_constrained || is_buffering()) is_starting_ = false;
+  if (is_buffering()) {
+    for (auto& path : paths) {
+      path->get_estimates().discard_queue_delay(kMaxBufferingDelay);
+      path->get_bottleneck_detector() = {};
+    }
+    return;
   }
-}
-
-void LinkModel::update_link_rate(TimePoint now) {
-  if (!features_.has_link_limits) return;
-  const DataRate limit = overflow_limiter_.get_rate(now, stream_rate_);
-  const std::optional<DataRate> capacity = capacity_.get_capacity(now);
-  const bool is_exact = capacity && capacity_.is_consistent() && *capacity < kUnlimitedRate / 2;
-  link_rate_ = std::min(limit, capacity.value_or(kUnlimitedRate) * kLinkUtilization);
-  const bool is_constrained = link_rate_ < stream_rate_ * 2 || has_shallow_queue();
-  if (is_constrained) is_starting_ = false;
   // Requests that are paced below a measured capacity build no queue, so one that stands is other flows'.
+  const bool is_exact = state.capacity && state.capacity->relative_error < kMaxExactError;
   detector_.set_pacing(is_constrained, is_constrained && is_exact);
-  detector_.set_jitter(is_constrained && capacity && !is_exact);
-
-  // A burst shows no more of the link than the rate at which it left.
-  const DataRate burst_rate =
-      std::min(capacity_.get_median_rate() * kInexactUtilization, sender_cap_ * kMeasurableCapFraction);
-  DataRate rate = pacing_search_.get_rate(now, get_demand(), has_shallow_queue() ? DataRate{} : burst_rate);
-  // Under jitter, the highest of the delivery rates is as noisy as the fastest burst.
-  if (capacity && !has_shallow_queue())
-    rate = std::min(
-        rate, std::max(capacity_.get_median_rate() * PacingRate::kGrowth, get_demand() * PacingRate::kMinRateFactor));
-  if (capacity && (is_exact || *capacity < stream_rate_)) {
-    // Bursts that their senders delay collide in a shallow queue, and the more so the closer they follow each other.
-    rate = std::min(*capacity * kPacingUtilization,
-                    has_shallow_queue() ? std::max(rate, *capacity * kShallowUtilization) : kUnlimitedRate);
-  }
-  const double drain_share =
-      std::min(to_seconds(pacing_search_.get_own_delay()) / to_seconds(kDrainDuration), kMaxDrainShare);
-  expected_rate_ =
-      std::max(std::min({rate, limit, stream_rate_ * (has_shallow_queue() ? kShallowPacingFactor : kMaxPacingFactor)}),
-               DataRate::from_kbps(50));
-  pacing_rate_ = expected_rate_ * (1 - drain_share);
+  detector_.set_jitter(is_constrained && state.capacity && !is_exact);
 }
 
 void LinkModel::relax_idle_limits(TimePoint now, Paths& paths) {
@@ -254,7 +247,8 @@ void LinkModel::relax_idle_limits(TimePoint now, Paths& paths) {
 
 CongestionEvidence LinkModel::get_evidence() const {
   using enum CongestionEvidence::Queue;
-  const bool has_short_queue = has_shallow_queue() && detector_.get_queue_delay() < kShortQueueDelay;
+  const bool has_short_queue =
+      has_shallow_queue() && detector_.get_queue_delay() < kShortQueueDelay && get_loss() < kMaxRandomLoss;
   return {.is_contended = detector_.is_contended(),
           .is_congested = detector_.has_standing_queue() || burst_sizer_.is_overflowing(),
           .queue = is_policed()      ? kPolicer
@@ -262,7 +256,7 @@ CongestionEvidence LinkModel::get_evidence() const {
                                      : kLong};
 }
 
-void LinkModel::detect_path_bottlenecks(Paths& paths) {
+void LinkModel::detect_path_bottlenecks(TimePoint now, Paths& paths) {
   int slow_path_count = 0;
   for (auto& path : paths) {
     PathBottleneckDetector& detector = path->get_bottleneck_detector();
@@ -270,11 +264,9 @@ void LinkModel::detect_path_bottlenecks(Paths& paths) {
     for (const auto& other : paths) detector.compare_path(other->get_bottleneck_detector());
     if (!detector.has_bottleneck()) {
       slow_path_count += detector.get_rate() < stream_rate_ / 2 ? 1 : 0;
-    } else if (has_slow_paths_ || capacity_.get_median_rate() < get_demand() * PacingRate::kMinRateFactor) {
+    } else if (has_slow_paths_ || rates_.link_rate < get_demand() * PacingController::kMinRateFactor) {
       // The model is that of the slow paths.
-      clear_limits();
-      burst_sizer_ = {};
-      pacing_search_ = {};
+      clear_limits(now);
     }
   }
   has_slow_paths_ = slow_path_count > 0 && 2 * slow_path_count >= std::ssize(paths);
@@ -297,7 +289,7 @@ void LinkModel::update_uplink_loss(TimePoint now, Paths& paths) {
   };
   if (has_risen_above(detector_.get_baseline_loss())) {
     detector_.clear_baseline();
-    pacing_search_.discard_overload(now - kLossRiseDelay);
+    pacing_.discard_overload(now - kLossRiseDelay);
   }
   if (has_risen_above(loss.get_loss())) {
     for (auto& path : paths) path->get_estimates().restart_uplink_loss();
@@ -320,12 +312,13 @@ void LinkModel::update_common_delay(const Paths& paths) {
 void LinkModel::apply_route_changes(Paths& paths) {
   for (auto& path : paths) {
     path->get_estimates().set_tail_loss(may_have_shallow_queue());
+    path->get_estimates().set_link_buffering(is_buffering());
     const std::optional<RouteChange> change = path->get_estimates().take_route_change();
     if (!change) continue;
     for (auto& other : paths) other->get_estimates().follow_route_change(*change);
     update_common_delay(paths);
     route_change_time_ = change->time;
-    pacing_search_.discard_overload(change->time - kMaxTurnInterval);
+    pacing_.discard_overload(change->time - kMaxTurnInterval);
     detector_.discard_delay(change->time - kMaxTurnInterval);
   }
 }
@@ -333,7 +326,7 @@ void LinkModel::apply_route_changes(Paths& paths) {
 void LinkModel::update_rates(TimePoint now, Paths& paths, DataRate stream_rate) {
   stream_rate_ = stream_rate;
   if (features_.has_link_limits) relax_idle_limits(now, paths);
-  detect_path_bottlenecks(paths);
+  detect_path_bottlenecks(now, paths);
   max_common_loss_ = 1;
   for (auto& path : paths) {
     // Senders take turns, so an overflow of the home link hits them unequally.
@@ -345,10 +338,16 @@ void LinkModel::update_rates(TimePoint now, Paths& paths, DataRate stream_rate) 
   update_uplink_loss(now, paths);
   update_common_delay(paths);
   apply_route_changes(paths);
-  is_buffering() ? follow_drain_rate(paths) : update_link_rate(now);
-  BRAIDCAST_ASSERT(pacing_rate_ > DataRate{} && pacing_rate_ <= expected_rate_);
+  if (features_.has_link_limits) update_link_rates(now, paths);
+  BRAIDCAST_ASSERT(rates_.pacing_rate > DataRate{} && rates_.expected_rate > DataRate{});
   const CongestionEvidence evidence = get_evidence();
-  for (auto& path : paths) path->set_allowed_rate(controller_->compute_path_rate(*path, paths, evidence));
+  DataRate allowed_rate = paths.empty() ? kUnlimitedRate : DataRate{};
+  for (auto& path : paths) {
+    path->set_allowed_rate(controller_->compute_path_rate(*path, paths, evidence));
+    allowed_rate += path->get_allowed_rate();
+  }
+  // Faster bursts would cause loss of their own, which the equation would then count.
+  rates_.pacing_rate = std::min(rates_.pacing_rate, std::max(allowed_rate * kAllowedPacingFactor, stream_rate_ / 2));
 }
 
 }  // namespace braidcast

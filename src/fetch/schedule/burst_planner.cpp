@@ -12,6 +12,7 @@ constexpr Duration kMaxBurstDuration = 50ms;  // Of the link's time: the queuein
 constexpr int kInverseDrainShare = 4;         // The narrowest link has a quarter of its rate to drain that delay.
 constexpr double kTrainSizeFactor = 0.6;      // Of a burst's size. A train's losses show only at its end.
 constexpr Duration kArrivalTimeError = 20ms;
+constexpr Duration kLimitedHorizon = 80ms;
 // Trains measure nothing, so a burst follows this many of their packets.
 constexpr int kProbeIntervalPacketCount = 100;
 constexpr int kLossProbeIntervalPacketCount = 20;
@@ -34,9 +35,10 @@ std::pair<TimePoint, int> BurstPlanner::find_period(TimePoint earliest_time, Dur
 }
 
 bool BurstPlanner::is_train() const {
-  return state_.link.needs_trains() &&
-         train_packet_count_ <
-             (state_.link.needs_loss_probes() ? kLossProbeIntervalPacketCount : kProbeIntervalPacketCount);
+  const LinkModel& link = state_.link;
+  const bool needs_probes = link.needs_loss_probes() || (link.is_limited() && !link.is_policed());
+  return link.needs_trains() &&
+         train_packet_count_ < (needs_probes ? kLossProbeIntervalPacketCount : kProbeIntervalPacketCount);
 }
 
 int BurstPlanner::get_max_packet_count() const {
@@ -62,6 +64,10 @@ TimePoint BurstPlanner::find_send_time(TimePoint earliest_time) const {
   return find_period(earliest_time + rtt, kMaxIpPacketSize * get_max_packet_count() / state_.link.get_pacing_rate())
              .first -
          rtt;
+}
+
+bool BurstPlanner::is_schedule_full(TimePoint now, bool is_urgent) const {
+  return state_.link.is_limited() && find_send_time(now) > now + (is_urgent ? 3 : 1) * kLimitedHorizon;
 }
 
 int BurstPlanner::request_burst(TimePoint now, const Path& path, const BurstRequest& burst) {
@@ -92,7 +98,7 @@ int BurstPlanner::request_burst(TimePoint now, const Path& path, const BurstRequ
   }
 
   const TimePoint start_time = arrival_time - rtt;
-  const Duration train_interval = is_train() && !burst.is_probe ? std::min(lane_interval, kMaxTrainInterval) : 0us;
+  const Duration train_interval = is_train() ? std::min(lane_interval, kMaxTrainInterval) : 0us;
   const bool may_arrive_late = burst.is_urgent && rate > state_.subscription.profile.get_rate() * 2;
   int packet_count = 0;
   for (const BurstRequest::Piece& piece : burst.pieces) {
@@ -109,13 +115,11 @@ int BurstPlanner::request_burst(TimePoint now, const Path& path, const BurstRequ
                    .send_time = send_time,
                    .deadline = piece.download->deadline,
                    .train_interval = train_interval,
-                   .is_probe = burst.is_probe,
                    .may_arrive_late = may_arrive_late},
                   burst.request_copy_count);
     packet_count += std::popcount(packets);
   }
   if (packet_count == 0) return 0;
-  request_time_ = now;
   if (state_.policy.link_pacing)
     lanes_[lane].reserve_period(arrival_time, state_.link.needs_trains()
                                                   ? lane_interval * packet_count

@@ -18,7 +18,6 @@ struct BurstRequest {
   int max_packet_count = 0;
   TimePoint release_time = kDistantPast;  // It does not leave earlier.
   bool is_urgent = false;                 // It may share the link's queue with other bursts.
-  bool is_probe = false;                  // It measures the link, so it is never a train.
   int request_copy_count = 1;
 
   // Adds the first of `packets`, as far as they fit, and returns them.
@@ -32,13 +31,15 @@ class BurstPlanner {
 
   // The first send time from `earliest_time` on at which a full burst of the most distant sender finds the link free.
   [[nodiscard]] TimePoint find_send_time(TimePoint earliest_time) const;
+  // Whether a link that is slower than the stream has no free period soon. A later burst would be planned at a rate
+  // that may be outdated by then.
+  [[nodiscard]] bool is_schedule_full(TimePoint now, bool is_urgent) const;
   // How long before a burst its request must leave, so that jitter does not move the burst out of its period.
   [[nodiscard]] Duration get_timing_margin() const;
   // The most packets in the next burst.
   [[nodiscard]] int get_max_packet_count() const;
   // Creates the jobs of `burst`, as far as the sender's limit allows. Returns their packet count.
   int request_burst(TimePoint now, const Path& path, const BurstRequest& burst);
-  [[nodiscard]] TimePoint get_request_time() const { return request_time_; }
 
  private:
   // Whether the next burst's packets leave one by one.
@@ -52,10 +53,9 @@ class BurstPlanner {
   // only that share of the packets.
   static constexpr int kLaneCount = 3;
   std::array<BurstSchedule, kLaneCount> lanes_;
-  TimePoint slot_time_{};                  // Of a recent packet slot of the first lane.
-  TimePoint drain_time_ = kDistantPast;    // Of the queue that urgent bursts have caused.
-  TimePoint request_time_ = kDistantPast;  // Of the last burst.
-  int train_packet_count_ = 0;             // Since the last burst that was not a train.
+  TimePoint slot_time_{};                // Of a recent packet slot of the first lane.
+  TimePoint drain_time_ = kDistantPast;  // Of the queue that urgent bursts have caused.
+  int train_packet_count_ = 0;           // Since the last burst that was not a train.
 };
 
 }  // namespace braidcast

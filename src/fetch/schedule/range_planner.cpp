@@ -21,16 +21,18 @@ constexpr Duration kMaxPartWait = 180ms;     // For one more part, so that a bur
 constexpr int kBacklogRangeBurstCount = 3;   // The shortest range while the senders have a CPU backlog.
 // With more loss, most turns carry repairs, so a standing job would save no request.
 constexpr double kMaxStandingJobLoss = 0.002;
-// Of a buffering link's time. What is queued cannot be recalled if the link fades further.
-constexpr Duration kLinkWindow = 70ms;
+// Of a buffering link's time, beyond the round trip. What is queued cannot be recalled if the link fades further.
+constexpr Duration kLinkWindow = 100ms;
 
 bool is_link_window_full(TimePoint now, const FetchState& state) {
   if (!state.link.is_buffering()) return false;
+  const Duration window = state.senders.front()->get_estimates().get_base_rtt() + kLead + kLinkWindow;
   int packet_count = 0;
   for (const auto& path : state.paths) {
-    for (const PendingJob& job : path->get_jobs()) packet_count += state.count_queued_packets(now, *path, job);
+    for (const PendingJob& job : path->get_jobs())
+      packet_count += state.count_queued_packets(now + state.rtt + kLinkWindow, *path, job);
   }
-  return kMaxIpPacketSize * packet_count > state.link.get_link_rate() * kLinkWindow ||
+  return kMaxIpPacketSize * packet_count > state.link.get_link_rate() * window ||
          state.link.get_queue().has_expired_backlog(now);
 }
 
@@ -65,6 +67,8 @@ RangePlanner::RangeStart RangePlanner::find_range_start(const SchedulingPass& pa
 }
 
 Duration RangePlanner::compute_lag(const SegmentForecast& segment) const {
+  // What has not arrived when an outage begins must outlast it, so the jobs wait at the senders for their parts.
+  if (state_.link.is_variable() && !state_.link.has_shallow_queue() && !state_.is_pool_saturated()) return -kLead;
   // A job that waits for its part leaves outside its period on the link. A shallow queue cannot absorb that, so there
   // the viewer waits until Statuses have announced most parts.
   const Duration lag =
@@ -102,6 +106,8 @@ bool RangePlanner::request_range(const SchedulingPass& pass, const Turn& turn) {
     const int added_count = burst.packet_count - (range_size >= kMaxBurstPacketCount ? unlikely_count * 7 / 8 : 0);
     const bool is_full = likely_count + added_count > range_size + burst.max_packet_count / 2;
     if (has_jobs && (is_full || burst.release_time > pass.now + kMaxCycleDuration / 2)) break;
+    if (has_jobs && (bursts_.is_schedule_full(pass.now, /*is_urgent=*/false) || is_link_window_full(pass.now, state_)))
+      break;
 
     const int round_count = state_.compute_round_count(burst.release_time, burst.pieces.front().download->deadline);
     burst.request_copy_count = compute_range_request_copy_count(state_, round_count, headroom < kScarceLinkHeadroom);

@@ -9,9 +9,6 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kCopySpacing = 25ms;  // So that one run of losses does not take all copies.
-constexpr int kProbePacketCount = 6;     // Enough for an arrival rate despite random loss.
-constexpr Duration kMinProbeInterval = 150ms;
-constexpr double kMaxProbeShare = 0.2;  // Of the stream's rate.
 
 // A sender merges the jobs of one burst, so a further copy of these might not be sent.
 PacketMask find_unsent_packets(TimePoint now, const Path& path, SegmentNumber segment, int part_index) {
@@ -34,8 +31,7 @@ TimePoint RequestScheduler::schedule_jobs(TimePoint now) {
   for (const SegmentForecast& segment : pass.segments)
     next_time = std::min(next_time, request_due_repairs(pass, *segment.download));
   next_time = std::min(next_time, ranges_.request_ranges(pass));
-  next_time = std::min(next_time, request_commits(now, state_, pass.senders, jobs_));
-  return std::min(next_time, request_probe(pass));
+  return std::min(next_time, request_commits(now, state_, pass.senders, jobs_));
 }
 
 void RequestScheduler::abandon_other_segments(const SegmentForecasts& forecasts, const SegmentForecasts& selection) {
@@ -75,7 +71,8 @@ void RequestScheduler::request_repair_copy(const SchedulingPass& pass, const Dow
   // The first copy goes to one of the first two senders, and one failure must not take the next copy too.
   const std::size_t first_index = copy_index == 0 ? 0 : copy_index + 1;
   // The first cycle over the senders avoids one that lost a packet or has a copy of it; the second takes anyone.
-  for (std::size_t step = 0; step < 2 * pass.senders.size(); ++step) {
+  for (std::size_t step = 0; step < 2 * pass.senders.size() && !bursts_.is_schedule_full(now, /*is_urgent=*/true);
+       ++step) {
     const SenderRate& sender = pass.senders[(first_index + step) % pass.senders.size()];
     const Path& path = *sender.path;
     const Duration slack = download.deadline - now - path.get_rtt();
@@ -99,24 +96,6 @@ void RequestScheduler::request_repair_copy(const SchedulingPass& pass, const Dow
     }
     if (burst.packet_count > 0) rotation_.charge_sender(sender, now, bursts_.request_burst(now, path, burst));
   }
-}
-
-// While a limit of the home link leaves the viewer idle, nothing else would show that the link carries the stream
-// again.
-TimePoint RequestScheduler::request_probe(const SchedulingPass& pass) {
-  if (!state_.link.is_limited()) return kNever;
-  const auto download = std::ranges::find_if(state_.subscription.downloads, [&](const Download& candidate) {
-    return candidate.is_abandoned && candidate.has_commit() &&
-           state_.compute_round_count(pass.now, candidate.deadline) > 0;
-  });
-  if (download == state_.subscription.downloads.end()) return kNever;
-  const Duration interval = std::max(kMinProbeInterval, kMaxIpPacketSize * kProbePacketCount /
-                                                            (state_.subscription.profile.get_rate() * kMaxProbeShare));
-  if (pass.now < bursts_.get_request_time() + interval) return bursts_.get_request_time() + interval;
-  BurstRequest burst{.max_packet_count = kProbePacketCount, .is_probe = true};
-  burst.add_packets(*download, 0, ~PacketMask{0});
-  bursts_.request_burst(pass.now, *pass.senders[probe_count_++ % pass.senders.size()].path, burst);
-  return pass.now + interval;
 }
 
 }  // namespace braidcast

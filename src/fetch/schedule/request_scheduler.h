@@ -28,14 +28,12 @@ class RequestScheduler {
   void abandon_other_segments(const SegmentForecasts& forecasts, const SegmentForecasts& selection);
   TimePoint request_due_repairs(const SchedulingPass& pass, const Download& download);
   void request_repair_copy(const SchedulingPass& pass, const Download& download, RepairBatch batch, int copy_index);
-  TimePoint request_probe(const SchedulingPass& pass);
 
   const FetchState& state_;
   JobTable& jobs_;
   BurstPlanner bursts_;
   SenderRotation rotation_;
   RangePlanner ranges_;
-  std::size_t probe_count_ = 0;
 };
 
 }  // namespace braidcast

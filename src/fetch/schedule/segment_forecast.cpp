@@ -34,6 +34,17 @@ bool can_await_packets(TimePoint now, const FetchState& state, const Download& d
   return now + state.rtt + transfer_duration + repair_duration < download.deadline;
 }
 
+// The jobs that wait in a stall overflow a narrow link when it ends, so there a stall must be noticed within the
+// segment.
+// A failed sender or a fade would delay the part too.
+bool is_next_part_overdue(TimePoint now, const FetchState& state, const Download& download) {
+  const int known_count = download.get_known_part_count();
+  return known_count > 0 &&
+         now > download.get_known_time(known_count - 1) + state.subscription.profile.get_part_timeout() &&
+         !state.link.is_variable() && !state.link.is_limited() && compute_link_headroom(state) < 2 &&
+         state.senders.size() == state.paths.size();
+}
+
 SegmentForecast forecast_segment(TimePoint now, const FetchState& state, const Edge& edge, const Download& download) {
   const StreamProfile& profile = state.subscription.profile;
   SegmentForecast forecast{.download = &download,
@@ -52,7 +63,9 @@ SegmentForecast forecast_segment(TimePoint now, const FetchState& state, const E
       std::clamp(is_edge ? edge.part_index + 1 : 0, known_count, known_count + kMaxUnprovenPartCount);
   const int announced_count = part_count * kPacketsPerPart;
   if (!is_ingested) forecast.available_part_count = part_count;
-  forecast.is_stalled = !is_ingested && now - state.rtt > forecast.end_time + kStallTimeout;
+  forecast.is_stalled =
+      !is_ingested && (now - state.rtt > forecast.end_time + kStallTimeout ||
+                       (is_edge && part_count == known_count && is_next_part_overdue(now, state, download)));
 
   int count = profile.get_high_packet_count();
   const int awaited_count = profile.get_mean_packet_count() - announced_count;

@@ -24,9 +24,9 @@ constexpr double kMaxReserveFraction = 0.55;
 // A new viewer's rate is still uncertain, so it counts on only this much of its surplus over the stream's.
 constexpr double kCertainSurplusFraction = 0.6;
 constexpr Duration kMinStartupReserve = 600ms;
-// Of a slow link's rate: what an old segment may need to be begun, and what is added as a segment completes.
-constexpr double kInitialRateFraction = 0.85;
-constexpr double kProgressRateFraction = 0.1;
+// Of a slow link's rate: what a segment may need to be begun, and what is added as a segment completes.
+constexpr double kInitialRateFraction = 0.8;
+constexpr double kProgressRateFraction = 0.32;
 
 // The packets of known parts in jobs that are not due yet, or that wait in a sender's queue.
 int count_unsent_packets(TimePoint now, const FetchState& state, const Download& download) {
@@ -205,14 +205,10 @@ DataRate compute_required_rate(TimePoint now, const FetchState& state, const Seg
   const Duration time_left = forecast.download->deadline - now;
   const Duration duration = std::max(time_left - scale_duration(reserve, missing_fraction), time_left / 4 + 1us);
   const int stored_count = forecast.download->count_stored_packets();
-  // On a link that stays slow, a newer segment is as good as an old one that barely fits.
-  const bool needs_margin = !(state.link.is_buffering() && state.subscription.has_played) &&
-                            stored_count < BurstSizer::kInitialBurstSize &&
-                            now > forecast.end_time - state.subscription.profile.get_segment_duration() / 2;
   const int packet_count = std::max(forecast.likely_count - stored_count, missing_count) +
                            count_other_queued_packets(now, state, *forecast.download);
   return kMaxIpPacketSize * packet_count / duration /
-         (needs_margin ? kInitialRateFraction : 1 + kProgressRateFraction * (1 - missing_fraction));
+         (kInitialRateFraction + kProgressRateFraction * (1 - missing_fraction));
 }
 
 bool has_predecessor(const FetchState& state, const Download& download, const SegmentForecasts& selection) {
@@ -222,18 +218,16 @@ bool has_predecessor(const FetchState& state, const Download& download, const Se
 }
 
 // The selection if the home link is the limit. Each segment is judged as if it were the next, because the rate will
-// have changed by its turn. With `is_rate_uncertain`, the link never idles: it gets the segment that needs the least.
-SegmentForecasts select_by_link_rate(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts,
-                                     bool is_rate_uncertain) {
-  DataRate rate = state.link.is_buffering() ? state.link.get_queue().get_drain_rate() : compute_max_fetch_rate(state);
-  if (is_rate_uncertain) {
-    DataRate min_rate = kUnlimitedRate;
-    for (const SegmentForecast& forecast : forecasts) {
-      if (forecast.predict_part_time(1) < now && !forecast.download->needs_predecessor())
-        min_rate = std::min(min_rate, compute_required_rate(now, state, forecast));
-    }
-    rate = std::max(rate, min_rate);
+// have changed by its turn. The link never idles, so it is always measured: it gets the segment that needs the least.
+SegmentForecasts select_by_link_rate(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts) {
+  DataRate min_rate = kUnlimitedRate;
+  for (const SegmentForecast& forecast : forecasts) {
+    if (forecast.predict_part_time(1) < now && !forecast.download->needs_predecessor() &&
+        forecast.count_missing_packets() >= forecast.likely_count / 16)
+      min_rate = std::min(min_rate, compute_required_rate(now, state, forecast));
   }
+  const DataRate rate =
+      std::max(state.link.is_buffering() ? state.link.get_delivery_rate() : compute_max_fetch_rate(state), min_rate);
   SegmentForecasts selection;
   for (const SegmentForecast& forecast : forecasts) {
     if (compute_required_rate(now, state, forecast) <= rate &&
@@ -251,7 +245,7 @@ SegmentForecasts select_segments(TimePoint now, const FetchState& state, const S
                                           [](const SegmentForecast& forecast) { return forecast.download->deadline; }));
   const bool is_rate_uncertain = state.link.is_buffering() || is_start_overdue(now, state);
   if ((is_rate_uncertain || state.link.get_link_rate() < compute_wire_rate(state)) && has_ample_spare_capacity(state))
-    return select_by_link_rate(now, state, forecasts, is_rate_uncertain);
+    return select_by_link_rate(now, state, forecasts);
   FeasibilityTest test(now, state);
   SegmentForecasts selection;
   for (const SegmentForecast& forecast : forecasts) {

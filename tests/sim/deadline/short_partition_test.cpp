@@ -1,16 +1,14 @@
 // A partition of the only publisher that is shorter than the live delay.
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include "sim/support/simulation_fixture.h"
 
 namespace braidcast {
 namespace {
 
-// Expected failure: some viewers skip a segment that is published 1.3 s before its deadline and takes 0.6 s to receive.
-TEST(ShortPartitionTest, KnownIssueViewersOnNarrowLinksSkipTheDelayedSegment) {
+// A segment is published 1.3 s before its deadline, and takes 0.6 s to receive.
+TEST(ShortPartitionTest, ViewersOnNarrowLinksPlayTheDelayedSegment) {
   std::uint64_t skipped_count = 0;
-  // The count varies from 0 to 14 with the seed.
   for (const int seed : {1060, 1, 5, 7}) {
     const Report report = run_simulation(World(parse_scenario(fmt::format(R"(seed = {}
         duration_s = 24
@@ -28,7 +26,7 @@ TEST(ShortPartitionTest, KnownIssueViewersOnNarrowLinksSkipTheDelayedSegment) {
                                                                           seed))));
     skipped_count += report.total.skipped_segments;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
+  EXPECT_EQ(skipped_count, 0);
 }
 
 }  // namespace

@@ -17,15 +17,14 @@ SimulationResult simulate_join(std::string_view stream_keys, std::string_view li
 TEST(SlowLinkStartTest, EveryViewerStartsAndPlaysMostOfWhatItsLinkCarries) {
   constexpr double kWireRateMbps = 4.3;
   for (const char* stream_keys : {"", "keyframe_interval_s = 2", "live_delay_ms = 10000"}) {
-    for (const int queue_ms : {100, 2000}) {
+    for (const char* queue_keys : {"queue_ms = 100", "queue_ms = 2000", "queue_type = 'policer'"}) {
       for (const int rate_mbps : {2, 3}) {
-        const std::string link_keys =
-            fmt::format("rtt_ms = 30, downlink_mbps = {}, queue_ms = {}", rate_mbps, queue_ms);
+        const std::string link_keys = fmt::format("rtt_ms = 30, downlink_mbps = {}, {}", rate_mbps, queue_keys);
         SCOPED_TRACE(fmt::format("{}; {}", stream_keys, link_keys));
         const Report report = simulate_join(stream_keys, link_keys).report;
         EXPECT_TRUE(check_report(report));
         EXPECT_LT(report.total.startup_ms.max, 12'000);
-        EXPECT_GT(1 - report.total.skip_ratio, 0.8 * rate_mbps / kWireRateMbps);
+        EXPECT_GT(1 - report.total.skip_ratio, 0.9 * rate_mbps / kWireRateMbps);
       }
     }
   }

@@ -1,6 +1,5 @@
 // `recovery` applies to every link that carries 1.25 times its demand.
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include "sim/support/simulation_fixture.h"
 
@@ -107,13 +106,13 @@ TEST(NarrowLinkTest, KnownIssueSomeViewersSkipBehindASlowUplinkWithALongQueue) {
   }
 }
 
-// Expected failure: jitter hides the link's capacity, without which a queue that is always full is not detected.
-TEST(NarrowLinkTest, KnownIssueTakesOverTwoTcpSharesPerSenderInACrowdedQueueUnderJitter) {
+// A queue that is always full passes for the base delay, so only the tails of bursts show it.
+TEST(NarrowLinkTest, TakesAtMostTwoTcpSharesPerSenderInACrowdedQueueUnderJitter) {
   const Report report = run_simulation(World(parse_scenario(R"(duration_s = 60
       seeders = [{name = "edge", count = 12, upload_cap_mbps = 200}]
       viewers = [{name = "home", count = 8, downlink_mbps = 8, rtt_ms = [40, 150], tcp_flows = 32, jitter_ms = 5}])")));
   EXPECT_TRUE(check_report(report));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(report.total.tcp_share_ratio, 2), "tcp_share_ratio");
+  EXPECT_LE(report.total.tcp_share_ratio, 2);
 }
 
 TEST(NarrowLinkTest, TakesAtMostTwoTcpSharesPerSenderInAShortQueue) {

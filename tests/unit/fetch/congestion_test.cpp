@@ -3,7 +3,6 @@
 #include "common/random.h"
 #include "fetch/estimate/burst_sizer.h"
 #include "fetch/estimate/congestion_detector.h"
-#include "fetch/estimate/link_capacity_estimator.h"
 #include "fetch/schedule/repair_policy.h"
 
 namespace braidcast {
@@ -170,27 +169,6 @@ TEST(PathEstimatesTest, CountsEachLostRequestOnceAndIgnoresAnOutage) {
   estimates.add_acknowledgment(8, 0b1011111);
   estimates.add_acknowledgment(100, 0);
   EXPECT_NEAR(estimates.get_uplink_loss().get_loss(), 1.0 / 8, 0.01);
-}
-
-TEST(LinkCapacityEstimatorTest, IgnoresTimingNoiseAndExpires) {
-  LinkCapacityEstimator estimator;
-  for (int index = 0; index < 32; ++index) estimator.add_sample(TimePoint{}, DataRate::from_mbps(index == 20 ? 9 : 3));
-  EXPECT_EQ(estimator.get_capacity(TimePoint{}), DataRate::from_mbps(3));
-  EXPECT_EQ(estimator.get_capacity(TimePoint{6s}), std::nullopt);
-}
-
-TEST(LinkCapacityEstimatorTest, TakesUpperQuartileOfJitteredBursts) {
-  LinkCapacityEstimator estimator;
-  for (int index = 1; index <= 32; ++index) estimator.add_sample(TimePoint{}, DataRate::from_mbps(index));
-  EXPECT_EQ(estimator.get_capacity(TimePoint{}), DataRate::from_mbps(25));
-}
-
-TEST(RepairCopyCountTest, RisesAsRoundsRunOut) {
-  EXPECT_EQ(compute_repair_copy_count(0.1, 6, true), 1);
-  EXPECT_EQ(compute_repair_copy_count(0.1, 2, false), 1);
-  EXPECT_EQ(compute_repair_copy_count(0.1, 2, true), 3);
-  EXPECT_EQ(compute_repair_copy_count(0.1, 1, false), 8);
-  EXPECT_EQ(compute_repair_copy_count(0, 1, false), 4);
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 // Losses that come in runs.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fetch/request_repetition.h"
@@ -48,13 +47,12 @@ TEST_F(LossRunTest, QueueOfTheUplinkLimitsRequestCopies) {
   EXPECT_EQ(compute_request_copy_count(state, 2), 3);
 }
 
-// Expected failure: the base delay rises by only 20 ms a minute, and the longest queueing delay never expires.
-TEST_F(LossRunTest, KnownIssueLongerRouteOfTheUplinkLimitsRequestCopies) {
+TEST_F(LossRunTest, LongerRouteOfTheUplinkDoesNotLimitRequestCopies) {
   PathEstimates& estimates = state.paths.front()->get_estimates();
   estimates.add_request_delay(now, 100'000);
   for (const TimePoint end_time = now + 121s; now < end_time; now += 250ms) estimates.add_request_delay(now, 300'000);
   const int copy_count = compute_request_copy_count(state, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_count, 12), "copy_count");
+  EXPECT_EQ(copy_count, 12);
 }
 
 TEST_F(LossRunTest, UnansweredRequestIsRepeatedBeforeItsLastRounds) {
