@@ -18,9 +18,7 @@ void update_flow(Path& path, const BurstSample& sample, bool has_counted_loss) {
 // RFC 5348 as written: every loss counts as congestion.
 class TfrcController final : public RateController {
  public:
-  [[nodiscard]] Features get_features() const override {
-    return {.has_link_limits = false, .has_recovery_probes = false};
-  }
+  [[nodiscard]] Features get_features() const override { return {.has_link_limits = false}; }
   void add_burst(Path& path, const BurstSample& sample, const CongestionEvidence& /*evidence*/,
                  double /*congestive_fraction*/) override {
     update_flow(path, sample, sample.received != sample.requested);
@@ -96,7 +94,7 @@ class ExcessLossController final : public ScaledEquationController {
 // Every loss counts, and the number of flows that a path stands for adapts to the queue.
 class FlowCountController final : public ScaledEquationController {
  public:
-  [[nodiscard]] Features get_features() const override { return {.has_recovery_probes = false}; }
+  [[nodiscard]] Features get_features() const override { return {}; }
   void add_burst(Path& path, const BurstSample& sample, const CongestionEvidence& /*evidence*/,
                  double /*congestive_fraction*/) override {
     update_flow(path, sample, sample.received != sample.requested);

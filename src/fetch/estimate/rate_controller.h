@@ -21,8 +21,7 @@ class RateController {
  public:
   // Which other results of the LinkModel the client applies.
   struct Features {
-    bool has_link_limits = true;      // The capacity and the burst size limit the sum of all paths.
-    bool has_recovery_probes = true;  // A limited client tests whether the link carries the stream again.
+    bool has_link_limits = true;  // The capacity and the burst size limit the sum of all paths.
   };
 
   virtual ~RateController() = default;

@@ -171,5 +171,13 @@ TEST(PathEstimatesTest, CountsEachLostRequestOnceAndIgnoresAnOutage) {
   EXPECT_NEAR(estimates.get_uplink_loss().get_loss(), 1.0 / 8, 0.01);
 }
 
+TEST(RepairCopyCountTest, RisesAsRoundsRunOut) {
+  EXPECT_EQ(compute_repair_copy_count(0.1, 6, true), 1);
+  EXPECT_EQ(compute_repair_copy_count(0.1, 2, false), 1);
+  EXPECT_EQ(compute_repair_copy_count(0.1, 2, true), 3);
+  EXPECT_EQ(compute_repair_copy_count(0.1, 1, false), 8);
+  EXPECT_EQ(compute_repair_copy_count(0, 1, false), 4);
+}
+
 }  // namespace
 }  // namespace braidcast
