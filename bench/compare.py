@@ -8,6 +8,7 @@ import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import asdict
 from pathlib import Path
+from typing import Any
 
 from delivery.scores import Score, compute_score, tabulate_lowest_delays, tabulate_misses
 from delivery.trial import Trial, TrialResult, run_trial
@@ -24,7 +25,8 @@ launch_lock = threading.Lock()
 
 
 def parse_link_class(text: str) -> LinkClass:
-    return LinkClass(*map(float, text.split(",")))
+    values: list[Any] = [float(value) for value in text.split(",")]
+    return LinkClass(*values)
 
 
 def launch_trial(trial: Trial) -> TrialResult:

@@ -60,7 +60,8 @@ def cut_windows(path: Path, arguments: argparse.Namespace) -> list[Window]:
     window_s = arguments.window_s
     if rates[-1][0] < window_s:
         print(f"{path}: omitted, shorter than --window-s {window_s}", file=sys.stderr)
-    for offset_s in range(0, int(rates[-1][0]) - window_s + 1, window_s)[arguments.first_window:][:arguments.max_windows]:
+    offsets_s = range(0, int(rates[-1][0]) - window_s + 1, window_s)
+    for offset_s in offsets_s[arguments.first_window:][:arguments.max_windows]:
         periods = [(max(start_s - offset_s, 0), min(end_s - offset_s, window_s), rate_mbps)
                    for (start_s, rate_mbps), (end_s, _) in zip(rates, rates[1:])
                    if end_s > offset_s and start_s < offset_s + window_s]

@@ -164,8 +164,10 @@ void ViewerFetcher::apply_status(TimePoint now, Path& path) {
   const Status& status = path.get_status();
   if (!path.is_reliable()) state_.link.add_status(now, path);
   if (!receive_edge(now, status)) path.get_reputation().add_corrupt_packet(now);
+  // A Status that has waited in the home link's queue shows what its sender held before that.
+  const TimePoint time = now - (state_.link.is_variable() ? path.compute_status_delay(now) : 0us);
   if (!status.omits_edge)
-    path.set_lagging(is_behind(now, status.edge.segment, path.get_rtt()) || now >= compute_lag_time(state_, path));
+    path.set_lagging(is_behind(time, status.edge.segment, path.get_rtt()) || time >= compute_lag_time(state_, path));
   mark_announced_part(now, state_, path);
   epoch_gate_.classify_sender(now, path, state_.paths);
   // One pass after the burst's reordered packets then handles all of it.

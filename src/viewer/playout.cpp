@@ -352,7 +352,7 @@ void Playout::end_stream() {
 // a miss only delays the start.
 Duration Playout::get_release_guard(TimePoint now) const {
   const bool is_joining = played_count_ == 0 && (!reporter_.has_begun() || get_skipped_count() > 0);
-  if (!is_joining) return release_guard_.get_duration();
+  if (!is_joining) return std::max(release_guard_.get_duration(), start_lead_.get_min_guard());
   const Duration clock_error = fetcher_.get_clock().estimate_offset_error(now, timeline_.get_newest().epoch);
   const Duration clock_gain = std::clamp(clock_error, kFinalGuard, kMaxClockGain) - kFinalGuard;
   return std::min(release_guard_.get_duration() - clock_gain, ReleaseGuard::kMinDuration);

@@ -31,6 +31,8 @@ class Playout {
   void resume_from_cursor(const PlaybackCursor& cursor);
   // For a switch, before any other call. It plays the first keyframe as soon as it has it; see StartLead.
   void allow_start_lead() { start_lead_ = StartLead(schedule_.get_live_delay()); }
+  // At a join. It has no effect on a viewer that has switched, resumes a recording or has no paced player.
+  void allow_join_lead(TimePoint now);
   void add_welcome(TimePoint now, const Welcome& welcome) { start_selector_.add_welcome(now, welcome); }
   void add_offer(const ConnectionOffer& offer) { reporter_.add_welcome_clock(offer.hello_time, offer.clock); }
   // Takes the newest segment that a sender announces.
@@ -112,6 +114,7 @@ class Playout {
   void try_settled_release(TimePoint now);
   [[nodiscard]] bool can_end_preroll(TimePoint now) const;
   bool advance_preroll(TimePoint now);
+  [[nodiscard]] bool permits_start_lead() const;
   // When try_early_release must next be called for `start_lead_`.
   [[nodiscard]] TimePoint compute_lead_timeout(TimePoint now) const;
 

@@ -6,6 +6,20 @@
 
 namespace braidcast {
 
+void Playout::allow_join_lead(TimePoint now) {
+  if (!start_lead_.is_active() && !releases_early_ && !outlives_stream_ && !delay_controller_ &&
+      !reporter_.is_resuming())
+    start_lead_ = StartLead::make_join_lead(now, schedule_.get_live_delay());
+}
+
+// Only the wait for a sparse keyframe of a running stream is worth a part of a new viewer's buffer.
+bool Playout::permits_start_lead() const {
+  if (!start_lead_.is_for_join() || played_count_ > 0) return true;
+  const std::span<const TimelineEntry> entries = timeline_.get_stream_entries();
+  return timeline_.get_next_end() == nullptr && entries.size() > 1 && entries[1].commit &&
+         !entries[1].commit->flags.starts_with_keyframe;
+}
+
 bool Playout::try_early_release(TimePoint now) {
   const TimelineEntry& entry = timeline_.get_entries().front();
   if (!reporter_.has_begun() && !reporter_.is_resuming() && entry.commit) {
@@ -18,10 +32,12 @@ bool Playout::try_early_release(TimePoint now) {
   }
   if (played_count_ == 0 && entry.commit) {
     // A live segment needs its own duration, its commit and its repairs.
+    const int round_count = start_lead_.is_for_join() ? kSufficientRoundCount : 2;
+    if (start_lead_.has_expired(now) && !entry.is_complete()) start_lead_ = {};
     start_lead_.limit_duration(schedule_.get_live_delay() - entry.commit->descriptor.target_duration * 3 / 2 -
-                               2 * fetcher_.get_state().round_duration);
+                               round_count * fetcher_.get_state().round_duration);
   }
-  const bool is_lead_due = start_lead_.is_active() &&
+  const bool is_lead_due = start_lead_.is_active() && permits_start_lead() &&
                            now >= start_lead_.compute_release_time(schedule_.compute_deadline(entry.local_ingest_time));
   if (!(releases_early_ || is_lead_due) || !fetcher_.get_clock().is_confirmed_since(clock_check_time_)) return false;
   if (!can_play_early(now)) return preroll_.is_active(now) && advance_preroll(now);

@@ -142,7 +142,7 @@ void Viewer::receive_datagram(TimePoint now, const Datagram& datagram) {
 
 void Viewer::process_timeouts(TimePoint now) {
   if (is_finished_) return;
-  last_call_time_ = now;
+  if (std::exchange(last_call_time_, now) == kDistantPast) playout_->allow_join_lead(now);
   fetcher_.get_quality_meter().advance_time(now);
   process_queries(now);
   if (is_idle_) return;

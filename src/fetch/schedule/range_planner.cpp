@@ -67,15 +67,19 @@ RangePlanner::RangeStart RangePlanner::find_range_start(const SchedulingPass& pa
 }
 
 Duration RangePlanner::compute_lag(const SegmentForecast& segment) const {
-  // What has not arrived when an outage begins must outlast it, so the jobs wait at the senders for their parts.
-  if (state_.link.is_variable() && !state_.link.has_shallow_queue() && !state_.is_pool_saturated()) return -kLead;
   // A job that waits for its part leaves outside its period on the link. A shallow queue cannot absorb that, so there
   // the viewer waits until Statuses have announced most parts.
-  const Duration lag =
+  Duration lag =
       scale_duration(kPhaseSpread, phase_) + (state_.link.has_shallow_queue() ? state_.rtt + kPhaseSpread : 0ms);
+  // What has not arrived when an outage begins must outlast it, so the jobs wait at the senders for their parts.
+  if (state_.link.is_variable() && !state_.link.has_shallow_queue() && !state_.is_pool_saturated()) lag = -kLead;
   const Duration slack =
       segment.download->deadline - segment.end_time - state_.rtt - state_.round_duration * (kSufficientRoundCount - 1);
-  return std::clamp<Duration>(slack, -kLead, lag);
+  // The parts of a large segment exist earlier than predicted, by this much on average, and it needs the time most.
+  const StreamProfile& profile = state_.subscription.profile;
+  const double size_ratio = static_cast<double>(profile.get_mean_packet_count()) / profile.get_high_packet_count();
+  const Duration size_lead = scale_duration(profile.get_segment_duration(), std::max(1 - size_ratio, 0.0) / 2);
+  return std::clamp<Duration>(slack, -kLead - size_lead, lag);
 }
 
 bool RangePlanner::request_range(const SchedulingPass& pass, const Turn& turn) {

@@ -31,6 +31,8 @@ constexpr Duration kStallReserve = 2100ms;
 constexpr Duration kOutageDuration = 2500ms;  // Of the home link. A segment that is complete this early survives one.
 // On a narrow link, copies delay the next segment. A batch gets those that this risk needs, or this many packets.
 constexpr double kNarrowLinkRisk = 1e-3;
+// The same if the live delay leaves the next segment no round to spare, so that this delay is likely to cost it.
+constexpr double kShortDelayRisk = 0.03;
 constexpr int kNegligiblePacketCount = 16;
 
 bool is_uplink_narrow(const FetchState& state) {
@@ -45,12 +47,12 @@ bool is_uplink_congested(const FetchState& state) {
   });
 }
 
-int compute_narrow_link_copy_count(const FetchState& state, int packet_count) {
+int compute_narrow_link_copy_count(const FetchState& state, int packet_count, double risk) {
   // The copies of one packet are `packet_count` packets apart. This is their loss in a two-state Markov chain.
   const double mean_loss = state.link.get_loss();
   const double correlation = std::max(state.link.get_run_loss() - mean_loss, 0.0) / (1 - mean_loss);
   const double loss = std::clamp(mean_loss + (1 - mean_loss) * std::pow(correlation, packet_count), 0.01, 0.5);
-  const double copy_count = std::ceil(std::log(kNarrowLinkRisk / packet_count) / std::log(loss));
+  const double copy_count = std::ceil(std::log(risk / packet_count) / std::log(loss));
   return std::max(static_cast<int>(copy_count), kNegligiblePacketCount / packet_count);
 }
 
@@ -160,8 +162,18 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
                                                         : std::clamp(spare_count, 2 * kMaxCopyCount, max_count)) /
                      batch.packet_count,
                  1);
-  if (state.link.get_pacing_rate() < state.subscription.profile.get_rate() * 2)
-    batch.max_copy_count = std::min(batch.max_copy_count, compute_narrow_link_copy_count(state, batch.packet_count));
+  const StreamProfile& profile = state.subscription.profile;
+  const bool has_short_delay =
+      state.compute_round_count(download.ingest_time + profile.get_segment_duration(), deadline) <= kScarceRoundCount;
+  if (state.link.get_pacing_rate() < profile.get_rate() * (has_short_delay ? 2.5 : 2)) {
+    const double risk = has_short_delay ? kShortDelayRisk : kNarrowLinkRisk;
+    batch.max_copy_count =
+        std::min(batch.max_copy_count, compute_narrow_link_copy_count(state, batch.packet_count, risk));
+  }
+  // On a buffering link, a large batch is more likely to be late than lost, and its copies would delay the next
+  // segment.
+  if (state.link.is_buffering())
+    batch.max_copy_count = std::min(batch.max_copy_count, std::max(2 * kNegligiblePacketCount / batch.packet_count, 1));
   const bool is_required = state.subscription.backlog_cutoff.is_required(download);
   batch.max_copy_count = std::min(batch.max_copy_count, compute_cpu_copy_limit(state, batch.round_count, is_required));
   batch.due_time =

@@ -63,8 +63,11 @@ SegmentForecast forecast_segment(TimePoint now, const FetchState& state, const E
       std::clamp(is_edge ? edge.part_index + 1 : 0, known_count, known_count + kMaxUnprovenPartCount);
   const int announced_count = part_count * kPacketsPerPart;
   if (!is_ingested) forecast.available_part_count = part_count;
+  // The Statuses that show its end may still be in the home link's queue.
+  const TimePoint stall_time = forecast.end_time + state.rtt + kStallTimeout;
+  const bool may_be_queued = state.link.is_variable() && state.link.get_queue().may_hold(stall_time);
   forecast.is_stalled =
-      !is_ingested && (now - state.rtt > forecast.end_time + kStallTimeout ||
+      !is_ingested && ((now > stall_time && !may_be_queued) ||
                        (is_edge && part_count == known_count && is_next_part_overdue(now, state, download)));
 
   int count = profile.get_high_packet_count();

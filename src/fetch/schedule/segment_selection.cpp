@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "common/assert.h"
 #include "fetch/estimate/sender_rates.h"
@@ -24,9 +25,9 @@ constexpr double kMaxReserveFraction = 0.55;
 // A new viewer's rate is still uncertain, so it counts on only this much of its surplus over the stream's.
 constexpr double kCertainSurplusFraction = 0.6;
 constexpr Duration kMinStartupReserve = 600ms;
-// Of a slow link's rate: what a segment may need to be begun, and what is added as a segment completes.
+// Of a slow link's rate: what a segment may need to be begun, and to be completed.
 constexpr double kInitialRateFraction = 0.8;
-constexpr double kProgressRateFraction = 0.32;
+constexpr double kFinalRateFraction = 1.25;
 
 // The packets of known parts in jobs that are not due yet, or that wait in a sender's queue.
 int count_unsent_packets(TimePoint now, const FetchState& state, const Download& download) {
@@ -207,8 +208,10 @@ DataRate compute_required_rate(TimePoint now, const FetchState& state, const Seg
   const int stored_count = forecast.download->count_stored_packets();
   const int packet_count = std::max(forecast.likely_count - stored_count, missing_count) +
                            count_other_queued_packets(now, state, *forecast.download);
-  return kMaxIpPacketSize * packet_count / duration /
-         (kInitialRateFraction + kProgressRateFraction * (1 - missing_fraction));
+  // A link that carries the stream loses nothing by an attempt: the next segment will have as much time as this one.
+  const double initial_fraction =
+      state.link.get_delivery_rate() < state.subscription.profile.get_rate() ? kInitialRateFraction : 1;
+  return kMaxIpPacketSize * packet_count / duration / std::lerp(kFinalRateFraction, initial_fraction, missing_fraction);
 }
 
 bool has_predecessor(const FetchState& state, const Download& download, const SegmentForecasts& selection) {

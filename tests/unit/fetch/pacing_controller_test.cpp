@@ -1,6 +1,6 @@
-#include <gtest/gtest.h>
-
 #include "fetch/estimate/pacing_controller.h"
+
+#include <gtest/gtest.h>
 
 namespace braidcast {
 namespace {
