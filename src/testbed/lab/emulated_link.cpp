@@ -58,9 +58,9 @@ class EmulatedLink::BurstSplitter {
 
   void flush_group(ByteView message) {
     if (selections_.empty() && message.empty()) return;
-    const LinkTime send_time =
-        last_exit_time_ +
+    const Duration delay =
         std::max((link_.config_.condition.link.rtt + path_.rtt) / 2 - link_.config_.polling_delay, Duration{0});
+    const LinkTime send_time = last_exit_time_ + delay;
     const auto& queue = link_.outbound_bursts_;
     const bool is_timed = is_timed_probe(message);
     if (is_timed) link_.probe_times_.insert(send_time);
@@ -68,7 +68,8 @@ class EmulatedLink::BurstSplitter {
         (queue.empty() || queue.begin()->first > send_time)) {
       link_.send_to_socket({destination_, selections_, message});
     } else {
-      OutboundBurst burst{destination_, {selections_.begin(), selections_.end()}, {}, {message.begin(), message.end()}};
+      OutboundBurst burst{
+          destination_, {selections_.begin(), selections_.end()}, {}, {message.begin(), message.end()}, delay};
       for (const PacketSelection& selection : selections_) burst.parts.push_back(selection.part->shared_from_this());
       link_.outbound_bursts_.emplace(send_time, std::move(burst));
     }
@@ -107,8 +108,16 @@ EmulatedLink::EmulatedLink(NodeOutput& output, EmulatedLinkConfig config)
 
 void EmulatedLink::set_condition(const NodeCondition& condition) {
   config_.condition = condition;
-  uplink_.set_profile(condition.link);
-  const DepartureShift shift = downlink_.change_downlink(to_link_time(read_clock()), condition.link);
+  const DepartureShift uplink_shift = uplink_.change_profile(to_link_time(read_clock()), condition.link);
+  if (uplink_shift.moves_packets()) {
+    probe_times_.clear();
+    for (auto& [time, burst] : std::exchange(outbound_bursts_, {})) {
+      const LinkTime send_time = uplink_shift.shift_time(time - burst.path_delay) + burst.path_delay;
+      if (is_timed_probe(burst.message)) probe_times_.insert(send_time);
+      outbound_bursts_.emplace(send_time, std::move(burst));
+    }
+  }
+  const DepartureShift shift = downlink_.change_profile(to_link_time(read_clock()), condition.link);
   for (InboundStep& delivery : deliveries_) delivery.time = shift.shift_time(delivery.time);
   if (!tcp_flows_) return;
   tcp_flows_->shift_acknowledgments(shift);

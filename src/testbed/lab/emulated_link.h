@@ -68,6 +68,7 @@ class EmulatedLink : public NodeDecorator {
     std::vector<PacketSelection> selections;
     std::vector<PartPointer> parts;  // Keeps the selected parts alive.
     Bytes message;
+    Duration path_delay{};  // From the uplink to the socket.
   };
   class BurstSplitter;
 

@@ -13,6 +13,7 @@ struct DepartureShift {
   LinkTime backlog{};  // At the previous rate.
   double duration_ratio = 1;
 
+  [[nodiscard]] bool moves_packets() const { return duration_ratio != 1; }
   [[nodiscard]] LinkTime shift_time(LinkTime time) const {
     return time + std::chrono::round<LinkTime>(std::clamp(time - change_time, 0ns, backlog) * (duration_ratio - 1));
   }

@@ -23,8 +23,9 @@ void LinkDirection::set_profile(const LinkProfile& profile) {
   has_impairments_ = jitter_ > 0ns || reorder_ratio_ > 0 || duplicate_ratio_ > 0;
 }
 
-DepartureShift LinkDirection::change_downlink(LinkTime now, const LinkProfile& profile) {
-  const DepartureShift shift = bottleneck_.change_drain_rate(now, profile.downlink);
+DepartureShift LinkDirection::change_profile(LinkTime now, const LinkProfile& profile) {
+  const DepartureShift shift =
+      bottleneck_.change_drain_rate(now, kind_ == Kind::kUplink ? profile.uplink : profile.downlink);
   last_exit_time_ = shift.shift_time(last_exit_time_);
   set_profile(profile);
   return shift;

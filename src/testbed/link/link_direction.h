@@ -31,10 +31,8 @@ class LinkDirection {
   enum class Kind : std::uint8_t { kUplink, kDownlink };
 
   LinkDirection(Kind kind, const LinkProfile& profile, std::uint64_t seed);
-  // Queued packets keep their exit times.
-  void set_profile(const LinkProfile& profile);
-  // Queued packets leave at the new rate. The caller must apply the result to their exit times. Requires a downlink.
-  DepartureShift change_downlink(LinkTime now, const LinkProfile& profile);
+  // Queued packets leave at the new rate. The caller must apply the result to their exit times.
+  DepartureShift change_profile(LinkTime now, const LinkProfile& profile);
   void set_trace(TracedLink link) { bottleneck_.set_trace(std::move(link)); }
 
   // `size` includes the IP header. `now` must be non-decreasing.
@@ -57,6 +55,7 @@ class LinkDirection {
   [[nodiscard]] const LinkCounters& get_counters() const { return counters_; }
 
  private:
+  void set_profile(const LinkProfile& profile);
   Transit impair_packet(LinkTime departure_time);
 
   Kind kind_;

@@ -15,13 +15,18 @@ Egress::Egress(ShardContext& context, NodeIndex node)
       uplink_(LinkDirection::Kind::kUplink, context.world.get_node(node).link,
               context.world.derive_seed(RandomPurpose::kUplink, node)) {}
 
-void Egress::set_condition(const NodeCondition& condition) {
-  uplink_.set_profile(condition.link);
+DepartureShift Egress::set_condition(LinkTime now, const NodeCondition& condition) {
   link_rtt_ = condition.link.rtt;
   corrupt_ratio_ = condition.corrupt_ratio;
   is_split_ = condition.is_split;
   blocked_peer_end_ = condition.is_isolated_from_publisher ? context_.world.get_publishers().end : 0;
   if (condition.is_partitioned) blocked_peer_end_ = UINT32_MAX;
+  const DepartureShift shift = uplink_.change_profile(now, condition.link);
+  if (const LinkTime end_time = now + shift.backlog; shift.duration_ratio > 1) {
+    for (auto& [part, retained] : context_.retained_parts)
+      retained.last_arrival_time += shift.shift_time(end_time) - end_time;
+  }
+  return shift;
 }
 
 [[gnu::always_inline]] inline Transit Egress::transmit_packet(LinkTime now, DataSize size, double path_loss_ratio,
@@ -76,6 +81,7 @@ void Egress::send_burst(LinkTime now, std::uint16_t source_port, const Burst& bu
     train.source_port = source_port;
     train.destination_port = burst.destination.port;
     train.sequence = next_sequence_++;
+    train.path_delay_us = static_cast<std::uint32_t>(delay.count());
     return train;
   };
   const std::size_t old_train_count = trains.size();

@@ -10,7 +10,8 @@ namespace braidcast {
 class Egress {
  public:
   Egress(ShardContext& context, NodeIndex node);
-  void set_condition(const NodeCondition& condition);
+  // The caller must apply the result to the trains that it has posted.
+  DepartureShift set_condition(LinkTime now, const NodeCondition& condition);
 
   void send_burst(LinkTime now, std::uint16_t source_port, const Burst& burst);
 

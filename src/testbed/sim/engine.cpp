@@ -71,7 +71,11 @@ void Engine::run_until(TrueTime time) {
   for (const std::unique_ptr<Shard>& shard : shards_) shard->release_parts(now_ - kPartRetentionDuration);
 }
 
-void Engine::apply_fault(const FaultChange& change) { get_shard(change.node).apply_fault(change); }
+void Engine::apply_fault(const FaultChange& change) {
+  const DepartureShift shift = get_shard(change.node).apply_fault(change);
+  if (!shift.moves_packets()) return;
+  for (const std::unique_ptr<Shard>& shard : shards_) shard->shift_trains(change.node, shift);
+}
 
 std::vector<NodeEvent> Engine::take_events() {
   std::vector<NodeEvent> events;

@@ -173,11 +173,11 @@ void Host::set_paused(bool is_paused) {
   while (buffer && buffer->get_datagram_count() > 0 && node_) pass_datagram(buffer->pop_datagram().get_datagram());
 }
 
-void Host::apply_fault(const FaultChange& change) {
+DepartureShift Host::apply_fault(const FaultChange& change) {
   now_ = change.time;
   const NodeCondition condition = context_.faults.get_condition(index_);
   ingress_.set_profile(now_, condition.link);
-  egress_.set_condition(condition);
+  const DepartureShift shift = egress_.set_condition(now_, condition);
   context_.network.set_link_rtt(index_, condition.link.rtt);
   if (loop_) loop_->get_cpu().set_profile(now_, context_.faults.get_cpu_profile(index_));
 
@@ -195,6 +195,7 @@ void Host::apply_fault(const FaultChange& change) {
   } else if (change.action == FaultAction::kRebind) {
     change_port();
   }
+  return shift;
 }
 
 void Host::finish_run() {

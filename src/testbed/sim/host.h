@@ -16,7 +16,7 @@ class Host : protected NodeOutput {
   [[nodiscard]] LinkTime get_next_time() const { return std::min(ingress_.get_next_time(), get_next_timer_time()); }
 
   // These require that the host has run until their time.
-  void apply_fault(const FaultChange& change);
+  DepartureShift apply_fault(const FaultChange& change);  // Returns the effect on its uplink's queue.
   void finish_run();
 
   [[nodiscard]] NodeIndex get_index() const { return index_; }

@@ -29,7 +29,7 @@ Ingress::Ingress(const World& world, NodeIndex node)
 }
 
 void Ingress::set_profile(LinkTime now, const LinkProfile& profile) {
-  const DepartureShift shift = downlink_.change_downlink(now, profile);
+  const DepartureShift shift = downlink_.change_profile(now, profile);
   for (Delivery& delivery : std::span(deliveries_).subspan(next_delivery_index_)) {
     delivery.time = shift.shift_time(delivery.time);
     if (delivery.packet_index != Delivery::kMessageIndex) slots_[delivery.slot_index].retain_part();
@@ -37,6 +37,17 @@ void Ingress::set_profile(LinkTime now, const LinkProfile& profile) {
   if (!tcp_flows_) return;
   tcp_flows_->shift_acknowledgments(shift);
   tcp_flows_->set_rtt(profile.rtt);
+}
+
+void Ingress::shift_trains(NodeIndex source, const DepartureShift& shift) {
+  for (auto arrivals = std::exchange(arrivals_, {}); !arrivals.empty(); arrivals.pop()) {
+    Arrival arrival = arrivals.top();
+    if (PacketTrain& train = slots_[arrival.slot_index].train; train.source == source) {
+      train.shift_departures(shift);
+      arrival.time = train.get_next_time();
+    }
+    arrivals_.push(arrival);
+  }
 }
 
 void Ingress::prefetch_free_slot() const {

@@ -26,6 +26,9 @@ class Ingress {
   Ingress(const World& world, NodeIndex node);
   void set_profile(LinkTime now, const LinkProfile& profile);
 
+  // For a change of the rate of `source`'s uplink.
+  void shift_trains(NodeIndex source, const DepartureShift& shift);
+
   void add_train(const PacketTrain& train, ByteView message);
   // These start to load into the cache what the next add_train writes, and all trains that have yet to arrive.
   void prefetch_free_slot() const;

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <bit>
+
 #include "protocol/part.h"
+#include "testbed/link/bottleneck.h"
 #include "testbed/sim/addressing.h"
 
 namespace braidcast {
@@ -25,9 +28,21 @@ struct PacketTrain {
   LinkTime packet_spacing{};
 
   LinkTime message_time{};
-  std::uint32_t message_size = 0;  // 0 if there is no message.
+  std::uint32_t message_size = 0;   // 0 if there is no message.
+  std::uint32_t path_delay_us = 0;  // From the uplink to the downlink.
 
   [[nodiscard]] LinkTime get_next_time() const { return packets != 0 ? packet_time : message_time; }
+
+  // For a change of the uplink's rate. The packets stay evenly spaced between the first and the last.
+  void shift_departures(const DepartureShift& shift) {
+    const Duration delay{path_delay_us};
+    const auto shift_arrival = [&](LinkTime time) { return shift.shift_time(time - delay) + delay; };
+    const int interval_count = std::popcount(packets) - 1;
+    const LinkTime last_time = shift_arrival(packet_time + packet_spacing * interval_count);
+    packet_time = shift_arrival(packet_time);
+    if (interval_count > 0) packet_spacing = (last_time - packet_time) / interval_count;
+    message_time = shift_arrival(message_time);
+  }
 };
 
 // Trains on their way from one shard to another. It keeps its capacity, because memory that one thread allocates and

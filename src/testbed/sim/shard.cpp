@@ -93,10 +93,24 @@ void Shard::run_viewer_window(const Window& window) {
   ++context_.window_step;
 }
 
-void Shard::apply_fault(const FaultChange& change) {
+DepartureShift Shard::apply_fault(const FaultChange& change) {
   const std::size_t index = get_host_index(change.node);
-  hosts_[index]->apply_fault(change);
   due_times_[index] = change.time;
+  return hosts_[index]->apply_fault(change);
+}
+
+void Shard::shift_trains(NodeIndex source, const DepartureShift& shift) {
+  for (int source_shard = 0; source_shard < context_.network.get_shard_count(); ++source_shard) {
+    for (const int step : {0, 1}) {
+      for (PacketTrain& train : context_.network.get_mailbox(source_shard, context_.shard_index, step).trains) {
+        if (train.source == source) train.shift_departures(shift);
+      }
+    }
+  }
+  for (std::size_t index = 0; index < hosts_.size(); ++index) {
+    hosts_[index]->get_ingress().shift_trains(source, shift);
+    if (is_server_shard()) due_times_[index] = std::min(due_times_[index], hosts_[index]->get_next_time());
+  }
 }
 
 void Shard::release_parts(LinkTime last_arrival_time) {

@@ -23,7 +23,8 @@ class Shard {
   void run_viewer_window(const Window& window);
 
   // These require that all shards have stopped at the same time.
-  void apply_fault(const FaultChange& change);
+  DepartureShift apply_fault(const FaultChange& change);
+  void shift_trains(NodeIndex source, const DepartureShift& shift);
   void release_parts(LinkTime last_arrival_time);
   void finish_run();
 

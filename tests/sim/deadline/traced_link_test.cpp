@@ -29,6 +29,22 @@ TEST(TracedLinkTest, ViewersResumeAfterAnOutageLongerThanTheSeedersWindow) {
   EXPECT_LE(report.total.skipped_segments, ideal_count + 30);
 }
 
+// At the low rate, the queues would take another 5 s.
+TEST(TracedLinkTest, UplinkQueuesDrainAtOnceWhenTheirRateReturns) {
+  const Report report = run_simulation(World(parse_scenario(R"(duration_s = 14
+      seeders = [{name = "edge", count = 4, upload_cap_mbps = 100, queue_ms = 5000}]
+      viewers = [{name = "home", count = 5, rtt_ms = 30}]
+      [[faults]]
+      action = "set_link"
+      target = "edge"
+      count = "all"
+      uplink_mbps = 0.1
+      at_s = 6.5
+      duration_s = 0.5)")));
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
 // Returns the skips on a repeating trace on which the ideal receiver has none.
 std::int64_t count_avoidable_skips(const char* trace) {
   const Report report = simulate_trace(trace, 55);

@@ -70,6 +70,16 @@ TEST_F(EmulatedLinkTest, DropsSinglePacketsAndKeepsBurstsWhole) {
   EXPECT_NEAR(probe.packet_count, 18'000, 200);
 }
 
+TEST_F(EmulatedLinkTest, UplinkQueueDrainsAtTheNewRate) {
+  NodeCondition condition{.link = {.uplink = DataRate::from_kbps(10), .queue_limit = 60s, .rtt = 60ms}};
+  EmulatedLink& slow_link = create_link(condition);
+  slow_link.send_burst(burst);  // It takes 39 s at that rate.
+  condition.link.uplink = DataRate::from_mbps(10);
+  slow_link.set_condition(condition);
+  slow_link.process_timeouts(read_clock() + 100ms);
+  EXPECT_EQ(probe.packet_count, 40);
+}
+
 TEST_F(EmulatedLinkTest, DeliversReferencedPacketsExactlyAsCopiedOnes) {
   LinkProfile profile{.downlink = DataRate::from_mbps(10), .loss_ratio = 0.1, .rtt = 60ms};
   profile.queue_limit = 70ms;

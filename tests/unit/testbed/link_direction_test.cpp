@@ -129,7 +129,7 @@ TEST(RenoFlowsTest, ResumesAfterAnOutage) {
   flows.advance_to(10s, link);
   EXPECT_EQ(link.get_counters().packet_count, 10 + 3);  // The initial window, and timeouts after 1, 3 and 7 s.
   profile.loss_ratio = 0;
-  link.set_profile(profile);
+  link.change_profile(0s, profile);
   flows.advance_to(100s, link);
   EXPECT_NEAR(flows.compute_mean_rate(100s).to_mbps(), 8.4, 0.2);  // The next timeout is at 15 s.
 }

@@ -85,7 +85,7 @@ TEST(RateChangeTest, QueuedPacketsLeaveAtTheNewRate) {
   LinkTime exit_time{};
   for (int count = 0; count < 11; ++count) exit_time = link.transmit_packet(0s, kSize).exit_time;
   profile.downlink = DataRate::from_mbps(10);
-  EXPECT_EQ(link.change_downlink(10ms, profile).shift_time(exit_time), 20ms);
+  EXPECT_EQ(link.change_profile(10ms, profile).shift_time(exit_time), 20ms);
   EXPECT_EQ(link.transmit_packet(10ms, kSize).exit_time, 21ms);
 }
 
