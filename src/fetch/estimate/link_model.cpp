@@ -188,7 +188,9 @@ bool LinkModel::detect_gradual_rise(TimePoint now) {
 }
 
 void LinkModel::add_busy_period(TimePoint now, const Path& path, const BusyPeriod& period) {
-  if (path.get_bottleneck_detector().has_bottleneck() || now < period_evidence_time_) return;
+  // While other slow paths are still being found, only a fast period says anything about the home link.
+  const bool is_slow_period = kMaxIpPacketSize * period.packet_count < stream_rate_ * 2 * period.duration;
+  if (path.get_bottleneck_detector().has_bottleneck() || (now < period_evidence_time_ && is_slow_period)) return;
   const std::optional<DataRate> step_rate = capacity_.add_period(now, period, path.get_upload_cap());
   if (step_rate.value_or(kUnlimitedRate) > stream_rate_ * kMaxStepRateFactor && !detect_gradual_rise(now)) return;
   // The loss and the queue so far are those of bursts that were planned for another capacity.

@@ -71,7 +71,8 @@ double compute_weight(const FetchState& state, const Path& path) {
   if (path.get_reputation().is_distrusted() || path.get_bottleneck_detector().has_bottleneck())
     return kDistrustedWeight;
   // Only a new sender's bursts can show that the limit is not the home link's.
-  if (state.link.get_link_rate() < compute_wire_rate(state)) return 1;
+  if (state.link.get_link_rate() < compute_wire_rate(state))
+    return state.link.is_slow() && path.get_bottleneck_detector().is_slow() ? kDistrustedWeight : 1;
   const LossEstimator& packets = path.get_estimates().get_long_term_loss();
   const double delivered_count = packets.get_packet_count() * (1 - packets.get_loss());
   return std::clamp(

@@ -163,10 +163,11 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
                      batch.packet_count,
                  1);
   const StreamProfile& profile = state.subscription.profile;
-  const bool has_short_delay =
+  const bool delays_scarce_rounds =
+      state.link.get_link_rate() < profile.get_rate() * 2.5 &&
       state.compute_round_count(download.ingest_time + profile.get_segment_duration(), deadline) <= kScarceRoundCount;
-  if (state.link.get_pacing_rate() < profile.get_rate() * (has_short_delay ? 2.5 : 2)) {
-    const double risk = has_short_delay ? kShortDelayRisk : kNarrowLinkRisk;
+  if (delays_scarce_rounds || state.link.get_pacing_rate() < profile.get_rate() * 2) {
+    const double risk = delays_scarce_rounds ? kShortDelayRisk : kNarrowLinkRisk;
     batch.max_copy_count =
         std::min(batch.max_copy_count, compute_narrow_link_copy_count(state, batch.packet_count, risk));
   }
