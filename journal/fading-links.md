@@ -91,16 +91,79 @@ sets the capacity: 995 skips against 1,074 in 18 runs of `PacedLinkTest.LimitsEn
 - `JobTable`'s assertion found packets that stayed pending after the jobs of a lost request were canceled.
 - The split of `FetchState` and the rate controllers' interface gave identical reports in 26 runs: seven scenarios with up to four policies.
 
-## Not done
+## One estimator and one controller
 
-[performance.md](../docs/performance.md#measured-links) has the held-out results. They meet the in-order receiver, but not half of its distance to the ideal, nor 1e-4 where the ideal skips none.
-Before the change, the held-out half had 822 skips, 89 of them where the ideal has none, and 8.2% of overhead against 6.8% now. On its sample of 39 windows, an independent
-emulator with TUN devices and real processes skipped 90, `lab` 94 and `sim` 99.
+After those steps, the held-out half had 598 skips (822 before them), and two estimators: the drain rate on buffering links, and the median of bursts elsewhere. Behind a short queue,
+that median once stayed at 29 Mbit/s for 4 s on a link of 1.5. Now `LinkCapacityEstimator` counts packets per busy time at every queue depth, and `PacingController` replaces
+`PacingRate`, `OverflowLimiter` and `LinkRecoveryDetector`. A step of the estimate discards the evidence of the previous capacity, which was the recovery detector's job.
 
-- There are still two estimators. `DownlinkQueue` replaces `LinkCapacityEstimator`, `PacingRate`, `OverflowLimiter` and `PathBottleneckDetector` only while the link is buffering, and there are more constants than before.
-  Its drain rate should work behind short queues too: in one run the median stayed at 29 Mbit/s for 4 s on a link of 1.5. It would need a correction for jitter and for split bursts.
-- Behind short queues little has changed: the `fades` search skips 8.8% against 9.4%.
-- The viewer is about 0.3 s behind the ingest when an outage begins, and the references are not. Most traces change on whole seconds, exactly where a segment ends, so such an outage costs a segment that the references
-  have just completed. The references also assume 6% of overhead.
-- After an outage, the queue holds about 0.4 s of messages without media at 2 Mbit/s, presumably the answers to polls and probes.
-- The start in a surge, the comparison with SRT and BBR, and the TCP shares behind policers were not worked on.
+The figures below are for the 137 development windows with a fade, cut to the fade. Each runs with its whole seconds at the ends of segments ("aligned"), and at another phase.
+Differences under about 8 are noise.
+
+| | aligned: skips | where the ideal has none | shifted: skips | where the ideal has none |
+| --- | --- | --- | --- | --- |
+| The ideal receiver | 667 | 0 | 661 | 0 |
+| The same, if parts reach the link 30 ms after their ingest | 735 | 8 | 672 | 5 |
+| The in-order receiver | 967 | | 964 | |
+| Two estimators | 917 | 30 | 883 | 31 |
+| One estimator and one controller | 838 | 18 | 793 | 20 |
+| Old Statuses count for their own time; no copies of large repairs; no stall of the publisher while its Statuses may be queued | 835 | 19 | 789 | 18 |
+| A link that carries the stream attempts every feasible segment | 830 | 17 | 789 | 17 |
+| A nearly complete segment may need 1.25 times the rate, not 1.12 (measured with 1.3) | 829 | 17 | 785 | 17 |
+
+**1e-4 where the ideal has none is out of reach of any receiver.** The ideal one gets each byte at the instant of its ingest. An aligned outage of 3 s begins just as a segment
+is complete at the publisher, and ends at its deadline. With only the path's delay, the bound is already 8 of about 33,000, or 2.4e-4.
+
+The three changes of the sixth row each removed waste that a trace of one viewer showed, such as 400 duplicates in the first 100 ms after an outage. I expected far more of them.
+What they save is worth a segment only in marginal cases, and most of those are lost anyway.
+
+| tried on top, and dropped | aligned | shifted |
+| --- | --- | --- |
+| Every link counts as variable, which would cost seeders their batching | 824 | 785 |
+| A step at any rate makes a link variable | 835, from 838 | 789, from 793 |
+| Jobs wait 50 ms longer at the senders | 841, from 835 | 794, from 794 |
+| In order until the first skip, up to 1.5 times the rate | 848, from 838 | 810, from 793 |
+| A slow link begins a segment at 0.65 or 0.9 of its rate, not 0.8 | 846, 836 | 795, 794 |
+| A window of 70 or 140 ms, not 100 | 844, 836 | 795, 793 |
+| Half or twice the estimator's memory | 836, 844 | 792, 785 |
+| Pacing at 1.6 times the capacity | 839 | 783 |
+| A burst that is slow in itself shows a buffering link before its Status | 830 | 788 |
+
+The named constants of `src/fetch`, without the scheduler for TCP, were 329 in 0.3.0 and 340 with two estimators, and are 337. The aim was fewer than in 0.3.0.
+The search and the overflow limit remain as two rules of one controller, because a token bucket shows no capacity.
+
+## Short delays on narrow links
+
+At a 2 s delay, on 8.5 Mbit/s with 300 ms, 10% loss in runs of four and a size variation of 0.5, viewers skipped as much without failures as with them. The last round's
+copies took 150 to 200 packets of each segment. That delayed the next segment, which then reached its last round with more missing.
+
+| change | skipped | overhead |
+| --- | --- | --- |
+| None | 435 of 2,193 | 98% |
+| Requests half a round trip earlier | 210 of 2,190 | 68% |
+| A last round accepts a risk of 3%, not 0.1%, under 2.5 times the stream's rate | 237 of 2,200 | 59% |
+| Both, with the lead derived from the variation of sizes | 68 of 1,102 | 47% |
+| Dropped, each alone: a last batch of 140 ms; copies in the round before; no wait for a batch; a five times longer memory of the capacity | 360; 445; 528; 435 | |
+
+The earlier requests help because a large segment's parts exist before the times that its mean size predicts. The lower risk first depended on the pacing rate, which is low
+for every new viewer, and cost `low_delay_worst_link` 7 skips of 4,321. It depends on the measured capacity.
+
+`recovery` still fails there, and at 3 s on 6 Mbit/s (45 of 2,226, from 63). A segment of 1.5 times the mean needs 85% of the first link and 120% of the second. It leaves
+two repair rounds and no room for copies, and one run of losses takes all twelve copies of a request once in 240 times.
+
+## What remains of the known issues
+
+| case | result |
+| --- | --- |
+| A short partition on a narrow link; skips long after a slowdown behind a shaper; more loss behind short seeder queues; request copies after a longer route; TCP shares in a crowded queue under jitter | Their tests pass. |
+| All paths fall to 300 kbit/s | 21 skips among 20 viewers, from 30: 25 if the trial's sender gets most bursts, and 25 if fast periods count again at once. The slow paths' queues take a second to show. |
+| A new viewer behind a shaper with a deep queue | One skip among 20 viewers. Its first bursts pass the bucket at 51 Mbit/s, so it requests 1,300 packets for a link of 8. Deferring the start on a buffering link changed nothing. |
+| `recovery` on 5.9 Mbit/s with a 5 ms queue, 30 ms of jitter and a size variation of 0.5 | 210 of 2,229, from 216. It skips nearly as much without failures, and none of ten variations brought it under 160. |
+| Four TCP shares behind a bucket of seven packets | Each of the two flows gets 0.14 Mbit/s beside the stream, and only about 0.24 without it. Twice that for eight senders is less than the stream. Halving the equation's share gave 3.6, and 133 skips of 720 instead of 2 in three groups. |
+| A queue under jitter passes for a route | Not attempted. One test's samples equal those of a route. |
+| 500 kbit/s at a 2 s delay on 0.8 Mbit/s; a 256 kbit/s uplink; new viewers behind seeder queues of 3 ms | Not attempted. The first has its bound [above](#the-start-on-a-slow-link). |
+
+## Uplink queues in the testbed
+
+A sender posts each packet with its arrival time, so a change of its uplink's rate must find them in the receivers' queues. Faults are applied while all shards are stopped,
+so the engine walks those queues, and only if the uplink has a backlog. Holding packets at the sender until they leave would have cost an event for each.

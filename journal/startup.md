@@ -64,7 +64,27 @@ The bound on the clean link is about 175 ms: three round trips, and 85 ms for 53
 
 `stall_ms` rose from 0 to 70 s for those 96 viewers. The first guess was that the fetcher is too relaxed for a shorter delay. With viewers that leave before the
 stream ends it is 0, so all of it is the last segment, which waits for a standby's better copy. That hold was kept, since playing a short copy early can lose media.
-Joins have no lead, because existing programs rely on segments that are due when they arrive.
+
+## A lead for joins
+
+Without a lead, a paced join takes the time to its first keyframe, 0.4 to 1 s on good links, plus a wait that is uniform over 2 s. No faster download can bring
+the 99th percentile under 2 s. The switch's whole lead would leave a viewer 1.5 s of buffer for good, so a join takes only what it needs: it releases at 1.9 s.
+
+| rule | why |
+| --- | --- |
+| Only if the next segment has no keyframe, and the stream has not ended | Streams with a keyframe in each segment behave as before. A viewer that had joined after an end played the old stream, which a test caught. |
+| The lead, less the player's 200 ms, is also the release guard | The last segment and those at a takeover are held until they are due. With the usual guard, each would stall the player. |
+| It leaves six repair rounds | Eight made it too short at 12 Mbit/s, where the first bursts lengthen the round trip. |
+| It lapses if the keyframe is incomplete after 2.1 s | The first rule let it lapse whenever it was unused by then. The slowest links, whose lead ends later, kept their p99 of 2.95 s. |
+
+Simulated, `surge`, as median and p99 in ms. No run had a skip or a stall.
+
+| links | before (seed 1) | with the lead (half the scale, seed 4) |
+| --- | --- | --- |
+| 12 to 100 Mbit/s, up to 115 ms and 2% loss | 1,503, 2,681 | 1,608, 1,903 |
+| 12 Mbit/s, 115 ms and 2% | 1,917, 2,966 | 1,811, 1,938 |
+
+The cost: a viewer with a lead stalls in an outage that leaves a segment less than that lead. It skips no more than before.
 
 In `fifty_streams`, simulated with seed 5102, the crowd's 111 switches took 569 and 1,780 ms, and nothing was skipped.
 

@@ -21,7 +21,7 @@ struct LinkCapacity {
   double relative_error = 0;  // Of one busy period. Jitter causes it.
 };
 
-// The only estimator of the home link's capacity: packets per busy time. See journal/capacity-estimator.md.
+// The only estimator of the home link's capacity: packets per busy time. See journal/fading-links.md.
 class LinkCapacityEstimator {
  public:
   // If the capacity has changed in a step, returns the lower of the two rates.

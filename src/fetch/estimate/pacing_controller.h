@@ -32,7 +32,7 @@ struct LinkRates {
 
 // The only controller of the viewer's total rate. It paces at the capacity. Within the error of that estimate, or
 // without one, it searches: the rate rises while the link delivers it, and falls to the delivery rate when it causes
-// loss or a queue. See journal/capacity-estimator.md.
+// loss or a queue. See journal/fading-links.md.
 class PacingController {
  public:
   // Of the demand. It leaves room for the Statuses on the narrowest link to which `recovery` applies. Only the heavy
