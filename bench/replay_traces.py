@@ -88,7 +88,7 @@ def replay_windows(windows: list[Window], arguments: argparse.Namespace) -> list
                          "queue_kb": arguments.queue_kb, "loss_percent": arguments.loss_percent}
                         for index in range(len(windows))]}))
         command = ["lab"] if arguments.lab else ["sim", "--threads", "1"]
-        result = subprocess.run([arguments.braidcast, *command, scenario_path, "--report", report_path],
+        result = subprocess.run([arguments.braidcast.resolve(), *command, scenario_path, "--report", report_path],
                                 capture_output=True, text=True)
         if not report_path.exists():
             sys.exit(f"braidcast {command[0]} exited with status {result.returncode}: {result.stderr}")

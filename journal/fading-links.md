@@ -111,8 +111,10 @@ Differences under about 8 are noise.
 | A link that carries the stream attempts every feasible segment | 830 | 17 | 789 | 17 |
 | A nearly complete segment may need 1.25 times the rate, not 1.12 (measured with 1.3) | 829 | 17 | 785 | 17 |
 
-**1e-4 where the ideal has none is out of reach of any receiver.** The ideal one gets each byte at the instant of its ingest. An aligned outage of 3 s begins just as a segment
-is complete at the publisher, and ends at its deadline. With only the path's delay, the bound is already 8 of about 33,000, or 2.4e-4.
+[The held-out half](../docs/performance.md#measured-links) has 555 skips aligned and 522 shifted, where half of the in-order receiver's distance is 527 and 528. With the path's delay, the ideal is 504 and 449.
+
+**With aligned traces, 1e-4 where the ideal has none is out of reach of any receiver.** The ideal one gets each byte at the instant of its ingest. An aligned outage of 3 s begins just as a segment
+is complete at the publisher, and ends at its deadline. With only the path's delay, the bound is already 8 of about 33,000, or 2.4e-4, and 5 of 34,344 on the held-out half. Shifted, the held-out bound is 0, and Braidcast skips 10.
 
 The three changes of the sixth row each removed waste that a trace of one viewer showed, such as 400 duplicates in the first 100 ms after an outage. I expected far more of them.
 What they save is worth a segment only in marginal cases, and most of those are lost anyway.
@@ -129,7 +131,10 @@ What they save is worth a segment only in marginal cases, and most of those are 
 | Pacing at 1.6 times the capacity | 839 | 783 |
 | A burst that is slow in itself shows a buffering link before its Status | 830 | 788 |
 
-The named constants of `src/fetch`, without the scheduler for TCP, were 329 in 0.3.0 and 340 with two estimators, and are 337. The aim was fewer than in 0.3.0.
+One regression showed in a test. On 5.8 Mbit/s with a 6 ms queue and busy senders, trains at the floor of 1.2 times the demand lost 8%, which passed for other flows.
+Over eight seeds, 15 of 6,224 segments were skipped, against 3 before the redesign, and none with a floor of 1.12. With jitter on 5.65 Mbit/s it is 7, still above the earlier 1.
+
+The named constants of `src/fetch`, without the scheduler for TCP, were 329 in 0.3.0 and 340 with two estimators, and are 338. The aim was fewer than in 0.3.0.
 The search and the overflow limit remain as two rules of one controller, because a token bucket shows no capacity.
 
 ## Short delays on narrow links

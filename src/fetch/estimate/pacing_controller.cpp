@@ -41,6 +41,8 @@ constexpr double kPacingUtilization = 0.98;
 constexpr double kLinkUtilization = 0.96;
 constexpr double kShallowUtilization = 0.75;    // Bursts that their senders delay collide in a shallow queue.
 constexpr double kBufferingUtilization = 1.25;  // A window limits the queue, and a rise finds packets waiting in it.
+// Of the demand. Faster trains can collide so often on a narrow link that their loss passes for other flows'.
+constexpr double kShallowMinRateFactor = 1.12;
 // Multiples of the stream's rate, for a backlog.
 constexpr double kMaxPacingFactor = 8;
 constexpr double kShallowPacingFactor = 3;
@@ -184,7 +186,8 @@ void PacingController::discard_overload(TimePoint change_time) {
 LinkRates PacingController::compute_rates(TimePoint now, const LinkState& link) const {
   const DataRate max_rate = link.stream_rate * (link.has_shallow_queue ? kShallowPacingFactor : kMaxPacingFactor);
   DataRate link_rate = kUnlimitedRate;
-  DataRate rate = std::max(rate_, link.get_demand() * kMinRateFactor);
+  const double min_factor = link.has_shallow_queue && link.capacity ? kShallowMinRateFactor : kMinRateFactor;
+  DataRate rate = std::max(rate_, link.get_demand() * min_factor);
   if (link.capacity) {
     // A packet that is lost at random has taken its time on the link.
     const DataRate capacity = link.capacity->rate / (1 - link.random_loss);
