@@ -69,8 +69,8 @@ bool Playout::can_play_early(TimePoint now) const {
 
 void Playout::try_settled_release(TimePoint now) {
   settled_.is_tried = true;
-  if (played_count_ == 0 || releases_early_ || start_lead_.is_active() || !can_play_early(now) ||
-      !fetcher_.get_clock().is_confirmed_since(clock_check_time_))
+  if (played_count_ == 0 || releases_early_ || (start_lead_.is_active() && !start_lead_.is_for_join()) ||
+      !can_play_early(now) || !fetcher_.get_clock().is_confirmed_since(clock_check_time_))
     return;
   const TimelineEntry& entry = timeline_.get_entries().front();
   const SegmentFlags flags = entry.commit.value().flags;
