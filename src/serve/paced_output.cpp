@@ -46,7 +46,7 @@ ByteView encode_status_within_limit(Status& status, const MessageKey& key, Messa
 void PacedOutput::set_limit(TimePoint now, DataRate limit, DataRate grant_capacity) {
   const DataSize tolerance = limit * kTimerTolerance;
   const DataSize depth = std::max(kMaxIpMessageSize + tolerance, limit * kBucketDuration);
-  max_burst_packet_count_ = std::min(kMaxBurstPacketCount, static_cast<int>((depth - tolerance) / kMaxIpPacketSize));
+  max_burst_packet_count_ = static_cast<int>((depth - tolerance) / kMaxIpPacketSize);
   // A bucket passes at most its depth plus its rate in 1 s, and a trailing Status may overdraw it. If the process is
   // paused between the clock reading and the system call, one more such batch moves into a later window.
   const DataSize batch_size = depth + kMaxStatusSize;

@@ -1,6 +1,7 @@
 // Everything that a server sends passes through one token bucket, which both paces it and keeps the upload cap.
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <vector>
 
@@ -37,7 +38,10 @@ class PacedOutput final : public TransportBudget {
   // Control messages keep their share of `grant_capacity` under a lower limit.
   void set_limit(TimePoint now, DataRate limit, DataRate grant_capacity = {});
 
-  [[nodiscard]] int get_max_burst_packet_count() const { return max_burst_packet_count_; }
+  // A byte stream takes a whole part in one write.
+  [[nodiscard]] int get_max_burst_packet_count(bool is_reliable = false) const {
+    return std::min(max_burst_packet_count_, is_reliable ? kPacketsPerPart : kMaxBurstPacketCount);
+  }
   // When a burst with `packet_count` media packets may be sent. The result may be in the past.
   [[nodiscard]] TimePoint get_burst_time(int packet_count) const;
   // Requires get_burst_time <= `now`. Returns the size in IP bytes.

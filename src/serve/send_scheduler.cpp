@@ -301,8 +301,9 @@ void SendScheduler::send_bursts(TimePoint now) {
       ready_.remove_index(index);
       continue;
     }
-    const int max_packet_count = static_cast<int>(
-        std::min<double>(output_.get_max_burst_packet_count(), get_allowance(now, connection) / kMaxIpPacketSize));
+    const int max_packet_count =
+        static_cast<int>(std::min<double>(output_.get_max_burst_packet_count(connection.endpoint.is_reliable()),
+                                          get_allowance(now, connection) / kMaxIpPacketSize));
     ServedStream& stream = streams_[connection.stream_index];
     const BurstPlan plan =
         connection.jobs.plan_burst(now, stream.content->window, max_packet_count, load_.is_cpu_limited);
@@ -311,7 +312,7 @@ void SendScheduler::send_bursts(TimePoint now) {
       cpu_backlog_time_ = now - late_call_time_ < kLateCallWindow ? std::min(backlog_time, now) : kNever;
       return;
     }
-    BRAIDCAST_ASSERT(plan.packet_count <= kMaxBurstPacketCount);
+    BRAIDCAST_ASSERT(plan.packet_count <= kMaxBurstPacketCount || connection.endpoint.is_reliable());
     const DataSize size = send_burst(now, connection, plan);
     stream.has_sent_burst = true;
     ++burst_count;

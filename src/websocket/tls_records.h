@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "protocol/crypto.h"
-#include "websocket/record_cipher.h"
 #include "websocket/stream_buffers.h"
+#include "webtransport/aes_ciphers.h"
 
 namespace braidcast {
 
@@ -44,7 +44,7 @@ class TlsRecords {
   [[nodiscard]] GcmNonce make_nonce(std::uint64_t counter) const;
   [[nodiscard]] ByteArray<13> make_tls12_associated_data(ByteView record, std::size_t content_size) const;
 
-  RecordCipher cipher_;
+  AesGcm cipher_;
   GcmNonce base_nonce_;
   std::uint64_t sequence_ = 0;
   std::optional<Secret> traffic_secret_;

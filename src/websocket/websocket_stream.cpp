@@ -12,7 +12,7 @@ namespace {
 // A browser adds the cookies of the seeder's parent domain.
 constexpr std::size_t kMaxHeaderSize = 32'768;
 constexpr int kMaxPongCount = 64;
-constexpr std::size_t kInlinedDatagramCount = kMaxBurstPacketCount + 1;
+constexpr std::size_t kInlinedDatagramCount = kPacketsPerPart + 1;
 
 }  // namespace
 

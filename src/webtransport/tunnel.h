@@ -46,8 +46,8 @@ class Tunnel {
   [[nodiscard]] virtual TimePoint get_next_timeout() const = 0;
 };
 
-inline absl::InlinedVector<ByteView, kMaxBurstPacketCount + 1> list_datagrams(const Burst& burst) {
-  absl::InlinedVector<ByteView, kMaxBurstPacketCount + 1> datagrams;
+inline absl::InlinedVector<ByteView, kPacketsPerPart + 1> list_datagrams(const Burst& burst) {
+  absl::InlinedVector<ByteView, kPacketsPerPart + 1> datagrams;
   for (const PacketSelection& selection : burst.selections) {
     for (PacketMask packets = selection.packets; packets != 0; packets &= packets - 1) {
       datagrams.push_back(selection.part->get_packets(std::countr_zero(packets), 1));

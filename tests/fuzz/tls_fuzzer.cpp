@@ -8,8 +8,10 @@ namespace braidcast {
 namespace {
 
 void check_records(FuzzedDataProvider& input) {
-  TlsRecords writer = input.ConsumeBool() ? TlsRecords(Secret{1}) : TlsRecords(AesBlock{1}, GcmNonce{2});
-  TlsRecords reader = writer;
+  const bool is_tls13 = input.ConsumeBool();
+  const auto make_records = [&] { return is_tls13 ? TlsRecords(Secret{1}) : TlsRecords(AesBlock{1}, GcmNonce{2}); };
+  TlsRecords writer = make_records();
+  TlsRecords reader = make_records();
   const auto type = TlsContentType{input.ConsumeIntegral<std::uint8_t>()};
   const Bytes content = input.ConsumeBytes<std::uint8_t>(input.ConsumeIntegral<std::uint8_t>());
   if (content.empty()) return;
