@@ -32,7 +32,7 @@ class RecordingHandler(http.server.SimpleHTTPRequestHandler):
 
     def do_PUT(self):
         """The page waits for its next switch with this request."""
-        name = sys.stdin.buffer.readline()
+        name = sys.stdin.buffer.raw.readline()  # The buffer's lock would abort the interpreter at its exit.
         self.send_response(200 if name else 404)
         self.end_headers()
         self.wfile.write(name.strip())

@@ -1,4 +1,5 @@
 """`seed --websocket-listen`, with the native viewer and with Python's TLS as an independent client."""
+import concurrent.futures
 import contextlib
 import json
 import os
@@ -192,9 +193,10 @@ def test_slow_and_idle_clients_cost_bounded_memory_and_delay_nobody(deployment, 
         deployment.start_process("load", [
             BRAIDCAST, "load", "--token-file", deployment.token_path, "--websocket-urls", urls, "--viewers", slow_count,
             "--first-address", "127.0.0.2", "--duration-s", 600, "--report", tmp_path / "report.json"], env=environment)
+        with concurrent.futures.ThreadPoolExecutor(20) as executor:
+            for connection in executor.map(lambda _: open_websocket(seeder, certificate), range(idle_count)):
+                stack.enter_context(connection)
         deployment.start_publisher(sample_path)
-        for _ in range(idle_count):
-            stack.enter_context(open_websocket(seeder, certificate))
         queue_sizes, memory_sizes = [], []
         while viewer.poll() is None:
             queue_sizes += list_send_queue_sizes(seeder.port)
