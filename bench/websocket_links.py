@@ -43,6 +43,7 @@ CASES = {"clean": Case(LinkClass(0, 30, downlink_mbps=20), 0, 1.2),
          "2%": Case(LinkClass(2, 100, downlink_mbps=20), 0, 1.2),
          "5%": Case(LinkClass(5, 150, downlink_mbps=20), 0, 1.2),
          "10%": Case(LinkClass(10, 300, downlink_mbps=20), 0.01),
+         "outages": Case(LinkClass(5, 150, downlink_mbps=20, outage_s=1), 0.1),
          "6mbps": Case(LinkClass(1, 60, downlink_mbps=6), 0.01),
          "3mbps": Case(LinkClass(0, 30, downlink_mbps=3), 0.45),
          "3mbps-deep": Case(LinkClass(0, 60, downlink_mbps=3, queue_ms=1000), 0.45),
@@ -67,16 +68,17 @@ def run_case(arguments: argparse.Namespace, executable: Path, name: str) -> Row:
     case = CASES[name]
     with Sandbox() as sandbox:
         servers, viewers = sandbox.create_namespace("servers"), sandbox.create_namespace("viewers")
-        link = EmulatedLink(sandbox, servers, viewers, case.link, arguments.seed, has_link_per_address=True)
+        start_s = time.monotonic() + STARTUP_TIME_S
+        join_s = start_s + JOIN_DELAY_S
+        link = EmulatedLink(sandbox, servers, viewers, case.link, arguments.seed, has_link_per_address=True,
+                            first_outage_time_s=join_s + MEASUREMENT_DELAY_S)
         servers.configure_network(f"address add {SEEDER_HOST}/32 dev tun0")
         viewers.configure_network(f"route add local {VIEWER_NETWORK} dev lo")
         # Viewers' devices do not use BBR, and every network namespace may select Reno.
         viewers.set_parameters("net.ipv4.tcp_congestion_control=reno")
-        start_s = time.monotonic() + STARTUP_TIME_S
         pool = Pool(sandbox, servers, executable, SEEDER_HOST, start_s, uses_websocket=not arguments.udp)
         for _ in range(SEEDER_COUNT):
             pool.start_seeder(SEEDER_HOST, UPLOAD_CAP_MBPS)
-        join_s = start_s + JOIN_DELAY_S
         sleep_until(join_s)
         report_path = sandbox.directory / "report.json"
         load = pool.start_viewer(viewers, "load", format_options(
@@ -92,7 +94,8 @@ def run_case(arguments: argparse.Namespace, executable: Path, name: str) -> Row:
         report = json.loads(report_path.read_text())
     is_met = (report["skip_ratio"] <= case.max_skip_ratio and wire_ratio <= case.max_wire_ratio
               and not any(report["violations"].values()))
-    return {"case": name, "link": f"{case.link.format_label()}, {case.link.downlink_mbps:g} Mbit/s",
+    return {"case": name,
+            "link": f"{case.link.loss_percent:g}%, {case.link.rtt_ms:g} ms, {case.link.downlink_mbps:g} Mbit/s",
             "skipped": f"{report['skipped_segments']} of {report['viewer_segments']}",
             "before the start": report["skips_by_reason"].get("not_started", 0),
             "skipped %": round(100 * report["skip_ratio"], 2), "wire bytes per media byte": round(wire_ratio, 3),

@@ -87,14 +87,39 @@ An ideal receiver skips 31% on the 3 Mbit/s link and 54% on the other.
 
 - On a slow link, the first version moved jobs that were only queued, and each move took the link from the rest of that segment. Later
   segments also competed with earlier ones, because TCP shares a link by connection and not by deadline.
-- The delivery rate cannot tell a slow link from a lossy one, which was the prototype's flaw: both deliver about what was asked for. Whether a
-  window of eight round trips is often full can. A lossy link that is mistaken for a slow one would starve in the small window, so that grows with
-  the cube of the rate's fall below its peak.
+- The delivery rate cannot tell a slow link from a lossy one, which was the prototype's flaw: both deliver about what was asked for. These steps
+  asked instead whether a window of eight round trips is often full; the next section replaces that.
 - Polling a silent connection every third of a round trip was meant to let the sender's RACK find a lost retransmission. Three pairs of runs
   skipped 74, 52 and 36 segments with it, and 70, 38 and 47 without. It was removed.
 - Ranges of 32 or 16 packets, requests twice as early, copies in pieces of 14 or 27, no limit on unsent bytes, and `TCP_RTO_MAX_MS` with
   `TCP_RTO_MIN_US` changed nothing beyond noise.
 - While the benchmark's machine lacked CPU time, most jobs were late, the viewers copied most of them, and 70% were skipped. Copies now have a budget.
+
+Runs of 1,475 segments at 10% and 300 ms, without each viewer's first twelve, skipped 20. Copies at 2.8 mean durations skipped 12, two copies from three
+durations on 12, and both together 5 to 15, at 1.44 wire bytes instead of 1.33. `TCP_RTO_MAX_MS` with `TCP_RTO_MIN_US` was a little better in four pairs
+of runs, but was left out: it needs Linux 6.15, and would retransmit needlessly behind a queue of over a second.
+
+## Telling a slow link from a lossy one
+
+The deterministic model of TCP in `tests/sim` found three bugs that the kernel's runs had hidden in their noise. Jobs for parts that the viewer did not
+yet know escaped the window, and a slow link delays that knowledge by its whole queue. A viewer that omitted a segment heard nothing of the next for 1.5 s.
+And its own queue passed for a longer round trip, which lengthened the window and so the queue.
+
+| the link is the limit if | 5%, 150 ms | 10%, 300 ms | with 1 s outages | 6 Mbit/s | 3 Mbit/s | that with 5%, 150 ms | 2 Mbit/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the window is full 35% of the time, and jobs for unknown parts escape it | | 3.7% | 0.9% | | 33% | 96% | 67% |
+| it is full 20% of the time, and they count | 0% | 34% | 15% | 0.3% | 33% | 60% | 62% |
+| it is full and a round's least delay shows a queue | 3.9% | 5.1% | 15% | 2.1% | 36% | 67% | 71% |
+| and the rate is below the stream's | 0% | 1.8% | 0.6% | 74% | 36% | 74% | 78% |
+| and a mean delay above three round trips also restrains copies | 0% | 2.4% | 0.9% | 1.2% | 39% | 70% | 77% |
+
+The small window is always full, so a lossy link that once got it kept it. The 74% at 6 Mbit/s were copies: they filled the link, which made more jobs late.
+The chosen row gives up some of the slowest links' segments so that no fast link is mistaken for one.
+
+## CPU time
+
+In a profile of a seeder with 250 viewers on clean links, OpenSSL took a quarter of the process's time, and each part of 64 packets took two writes because
+UDP's limit of 54 applied. The records now use `AesGcm`, which has VAES, and a part is one write.
 
 ## The audit of switches
 

@@ -4,6 +4,7 @@
 #include "fetch/path.h"
 #include "fetch/policy.h"
 #include "fetch/reliable/delivery_estimator.h"
+#include "fetch/reliable/outstanding_window.h"
 
 namespace braidcast {
 
@@ -34,7 +35,9 @@ struct NetworkState {
   FetchPolicy policy;
   Paths paths;
   LinkModel link;
-  DeliveryEstimator delivery;  // Replaces `link` while `has_reliable_senders`.
+  // These two replace `link` while `has_reliable_senders`.
+  DeliveryEstimator delivery;
+  OutstandingWindow window;
 
   PathList senders;                    // The paths that may get new jobs.
   bool has_reliable_senders = false;   // Most of them are, so the classes of reliable/ choose the jobs.

@@ -135,9 +135,7 @@ bool Path::receive_status(TimePoint now, ByteView payload) {
   if (const std::optional<TimePoint> request_time = find_answered_request_time()) {
     liveness_.record_acknowledgment(*request_time);
     status_.request_age = std::min(status_.request_age, now - *request_time);
-    // On a reliable connection, a longer sample includes a retransmission or the wait behind one.
-    const Duration max_rtt = endpoint_.is_reliable() ? estimates_.get_base_rtt() * 5 / 4 : Duration::max();
-    if (*request_time >= resume_time_) estimates_.add_rtt(std::min(now - *request_time - status_.request_age, max_rtt));
+    if (const auto rtt = find_rtt_sample(now); rtt && !is_reliable()) estimates_.add_rtt(*rtt);
     const auto time_us = static_cast<std::uint32_t>((*request_time + status_.request_age).time_since_epoch().count());
     if (answers_new_request) estimates_.add_request_delay(now, status_.send_time_us - time_us);
   }
@@ -159,6 +157,12 @@ Duration Path::compute_status_delay(TimePoint now) const {
   // The wait in the socket of a paused process does not count.
   return std::min(std::max(delay, rtt - estimates_.get_base_rtt() - estimates_.get_request_queue_delay()),
                   now - resume_time_);
+}
+
+std::optional<Duration> Path::find_rtt_sample(TimePoint now) const {
+  const std::optional<TimePoint> request_time = find_answered_request_time();
+  if (!request_time || *request_time < resume_time_) return std::nullopt;
+  return now - *request_time - status_.request_age;
 }
 
 std::optional<TimePoint> Path::find_answered_request_time() const {

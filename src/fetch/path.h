@@ -156,6 +156,8 @@ class Path {
   [[nodiscard]] TimePoint predict_entry_time(const PendingJob& job) const {
     return job.send_time + estimates_.get_base_rtt();
   }
+  // The round trip that the newest Status shows, if it arrives at `now`.
+  [[nodiscard]] std::optional<Duration> find_rtt_sample(TimePoint now) const;
   // When the request that the newest Status answers was sent.
   [[nodiscard]] std::optional<TimePoint> find_answered_request_time() const;
 

@@ -22,7 +22,8 @@ constexpr Duration kStalledRequestInterval = 600ms;  // To each sender of a stal
 constexpr Duration kRequestSpacing = 2500us;         // What a request with a few jobs takes on an uplink of 0.5 Mbit/s.
 // For the edge of a seeder that refuses the viewer. A segment is due seconds after it begins, so several can be lost.
 constexpr Duration kEdgeRequestInterval = 500ms;
-constexpr Duration kEdgeRequestDelay = 1s;  // Without a commit or an answer of a sender.
+constexpr double kSlowLinkRateFraction = 0.93;  // Of the stream's rate.
+constexpr Duration kEdgeRequestDelay = 1s;      // Without a commit or an answer of a sender.
 
 // From when `path` should hold the part after its edge. About kNever while that part is not known to exist.
 TimePoint compute_lag_time(const FetchState& state, const Path& path) {
@@ -162,7 +163,7 @@ void ViewerFetcher::report_segment(bool is_played) {
 
 void ViewerFetcher::apply_status(TimePoint now, Path& path) {
   const Status& status = path.get_status();
-  if (!path.is_reliable()) state_.link.add_status(now, path);
+  path.is_reliable() ? reliable_monitor_.add_status(now, path) : state_.link.add_status(now, path);
   if (!receive_edge(now, status)) path.get_reputation().add_corrupt_packet(now);
   // A Status that has waited in the home link's queue shows what its sender held before that.
   const TimePoint time = now - (state_.link.is_variable() ? path.compute_status_delay(now) : 0us);
@@ -232,7 +233,10 @@ void ViewerFetcher::update_reliable_jobs(TimePoint now) {
   update_senders();
   state_.subscription.backlog_cutoff.update_cutoff(now, state_, get_last_packet_time());
   schedule_timeout(reliable_scheduler_.schedule_jobs(now));
-  state_.delivery.set_window_full(now, reliable_scheduler_.is_window_full(), state_.shortest_rtt);
+  // Catching up fills the window on any link.
+  const DataRate slow_rate = state_.subscription.profile.get_rate() * kSlowLinkRateFraction;
+  if (reliable_scheduler_.is_window_full() && state_.delivery.get_rate(state_.shortest_rtt) < slow_rate)
+    state_.window.mark_full();
 }
 
 void ViewerFetcher::send_requests(TimePoint now) {
@@ -240,7 +244,10 @@ void ViewerFetcher::send_requests(TimePoint now) {
   // sender, the home link is the likelier cause.
   const TimePoint announcement_time =
       state_.senders.empty() ? kNever : std::min(get_last_packet_time() + kIdleDuration, get_commit_due_time());
-  const bool needs_announcements = now > announcement_time;
+  // A viewer that omits a segment gets no burst that would show it the next one.
+  const bool omits_segment =
+      state_.has_reliable_senders && std::ranges::any_of(state_.subscription.downloads, &Download::is_abandoned);
+  const bool needs_announcements = now > announcement_time || omits_segment;
   if (!needs_announcements) schedule_timeout(announcement_time + 1ms);
   // Jobs that wait for a part would otherwise leave together when it arrives.
   const DataRate pacing_rate = state_.has_reliable_senders ? DataRate{} : state_.link.get_pacing_rate();

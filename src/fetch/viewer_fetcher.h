@@ -84,7 +84,7 @@ class ViewerFetcher final : public Fetcher {
   ViewerJobMonitor job_monitor_{state_, state_.link};
   double phase_;
   RequestScheduler scheduler_{state_, get_job_table(), phase_};
-  ReliableJobMonitor reliable_monitor_{state_, state_.delivery};
+  ReliableJobMonitor reliable_monitor_{state_, state_.delivery, state_.window};
   ReliableScheduler reliable_scheduler_{state_, get_job_table(), phase_};
   StartMonitor start_monitor_;
   QualityMeter quality_meter_;

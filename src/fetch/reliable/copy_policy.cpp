@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "fetch/reliable/reliable_job_monitor.h"
+#include "fetch/reliable/reliable_selection.h"
 
 namespace braidcast {
 namespace {
@@ -14,13 +15,24 @@ constexpr double kCopyDurationCount = 2.8;
 // However near its deadline, it waits for this fraction of the mean delay, and a margin.
 constexpr double kMinWaitDelayFraction = 0.4;
 constexpr Duration kMinWaitMargin = 100ms;
-constexpr int kLastCopyDurationCount = 3;  // With fewer mean job durations left, no further copy could follow.
+constexpr double kMinQueuedWaitDelayFactor = 1.5;  // Replaces that fraction while the link's queue causes the delay.
+constexpr int kLastCopyDurationCount = 3;          // With fewer mean job durations left, no further copy could follow.
 // Of the stream. If more is late, the connections are too slow, and copies would keep them so.
 constexpr Duration kMaxCopiedDuration = 500ms;
 constexpr int kPresumedPartCount = 2;
+// Retransmissions at 10% loss delay the mean job by less.
+constexpr int kMaxLossDelayRttCount = 3;
+constexpr Duration kMaxLossDelayMargin = 50ms;
 
 // From a request until its last packet, on average.
 Duration compute_job_duration(const FetchState& state) { return state.shortest_rtt + state.delivery.get_mean_delay(); }
+
+// Whether jobs are late because of the link's queue, which copies would lengthen.
+bool is_queueing(const FetchState& state) {
+  const Duration rtt = find_base_rtt(state);
+  return state.window.is_link_limited() ||
+         state.delivery.get_mean_delay() > kMaxLossDelayRttCount * rtt + kMaxLossDelayMargin;
+}
 
 // The only evidence of a part may be in the connection that has stalled, so the next parts are presumed to exist.
 TimePoint predict_due_time(const FetchState& state, const Path& path, const PendingJob& job) {
@@ -45,11 +57,11 @@ TimePoint compute_copy_time(const FetchState& state, const Path& path, const Pen
   const Duration time_left = job.deadline - start_time;
   const Duration max_wait = std::min(scale_duration(time_left - path.get_rtt(), kMaxWaitFraction),
                                      time_left - scale_duration(compute_job_duration(state), kCopyDurationCount));
-  const Duration min_wait = scale_duration(state.delivery.get_mean_delay(), kMinWaitDelayFraction) + kMinWaitMargin;
-  // On a limited link, a copy would only delay a connection that makes progress.
-  const TimePoint copy_time =
-      std::min(silence_time + state.delivery.get_max_stall(path.get_rtt()),
-               (state.delivery.is_link_limited() ? silence_time : start_time) + std::max(max_wait, min_wait));
+  const double min_wait_factor = is_queueing(state) ? kMinQueuedWaitDelayFactor : kMinWaitDelayFraction;
+  const Duration min_wait = scale_duration(state.delivery.get_mean_delay(), min_wait_factor) + kMinWaitMargin;
+  // In a queue, a copy would only delay a connection that makes progress.
+  const TimePoint copy_time = std::min(silence_time + state.delivery.get_max_stall(path.get_rtt()),
+                                       (is_queueing(state) ? silence_time : start_time) + std::max(max_wait, min_wait));
   return copy_time + path.get_rtt() < job.deadline ? copy_time : kNever;
 }
 
@@ -60,8 +72,10 @@ int count_copies(TimePoint now, const FetchState& state, const PendingJob& job) 
       copied_count += other.is_copied ? std::popcount(find_needed_packets(state, other)) : 0;
   }
   if (kMaxIpPacketSize * copied_count > state.subscription.profile.get_rate() * kMaxCopiedDuration) return 0;
+  // A queue beyond the window explains the delay, and the copy would wait in it too.
+  if (count_outstanding_packets(now, state) > 2 * compute_window_size(now, state)) return 0;
   const bool is_last_copy = job.deadline - now < compute_job_duration(state) * kLastCopyDurationCount;
-  return is_last_copy && !state.delivery.is_link_limited() ? 2 : 1;
+  return is_last_copy && !is_queueing(state) ? 2 : 1;
 }
 
 PacketMask find_needed_packets(const FetchState& state, const PendingJob& job) {

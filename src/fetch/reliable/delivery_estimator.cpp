@@ -19,17 +19,6 @@ constexpr DataRate kMaxInitialRate = DataRate::from_mbps(12);
 constexpr double kInitialSeconds = 0.1;
 constexpr int kInitialRttCount = 6;
 constexpr DataRate kMinRate = DataRate::from_kbps(100);
-// The window lasts for this many round trips, in which TCP repairs nearly all packets at 10% loss, and a margin.
-constexpr int kWindowRttCount = 8;
-constexpr Duration kWindowMargin = 100ms;
-constexpr double kLimitedWindowRttCount = 1.25;
-constexpr Duration kLimitedWindowMargin = 60ms;
-// The link is the limit if the window is full for more than this fraction of the time.
-constexpr double kLimitedFullFraction = 0.35;
-// At the largest ratio of the peak to the rate, the window is three times as long, which suffices for 10% loss.
-constexpr double kMaxPeakRatio = 1.45;
-constexpr int kPeakExponent = 3;
-constexpr Duration kPeakLifetime = 50s;
 constexpr int kDelayWindowJobCount = 16;
 constexpr Duration kMinRetransmissionTimeout = 200ms;  // Of Linux, beyond the round trip.
 constexpr int kMinStallRttCount = 3;
@@ -50,26 +39,6 @@ void DeliveryEstimator::update_rate(TimePoint now, std::uint64_t packet_count, T
     initial_weight_ *= decay;
   }
   busy_seconds_ += to_seconds(std::max<Duration>(end_time - start_time, 0ms));
-}
-
-void DeliveryEstimator::set_window_full(TimePoint now, bool is_full, Duration rtt) {
-  const double elapsed_seconds = to_seconds(now - std::exchange(window_time_, now));
-  const double decay = std::exp(-elapsed_seconds / to_seconds(kRateWindow));
-  full_fraction_ = full_fraction_ * decay + (std::exchange(is_window_full_, is_full) ? 1 - decay : 0);
-  const DataRate rate = get_rate(rtt);
-  const DataRate peak_rate = peak_rate_ * std::exp(-elapsed_seconds / to_seconds(kPeakLifetime));
-  peak_rate_ = is_link_limited() ? std::clamp(peak_rate, rate, rate * kMaxPeakRatio) : rate;
-}
-
-bool DeliveryEstimator::is_link_limited() const { return full_fraction_ > kLimitedFullFraction; }
-
-// On a limited link, connections with more than the link needs only take it from each other. Less than TCP's repairs
-// need lowers the rate, so the window grows steeply as the rate falls below its peak.
-DataSize DeliveryEstimator::compute_window(Duration rtt) const {
-  const DataRate rate = get_rate(rtt);
-  if (!is_link_limited()) return rate * (scale_duration(rtt, kWindowRttCount) + kWindowMargin);
-  return rate * std::pow(peak_rate_ / rate, kPeakExponent) *
-         (scale_duration(rtt, kLimitedWindowRttCount) + kLimitedWindowMargin);
 }
 
 void DeliveryEstimator::add_job_delay(Duration delay) {

@@ -12,13 +12,6 @@ class DeliveryEstimator {
   // `delay` is from the time at which a job was due until its last packet.
   void add_job_delay(Duration delay);
 
-  // Whether the scheduler's window holds back requests from `now` on.
-  void set_window_full(TimePoint now, bool is_full, Duration rtt);
-
-  // Whether the link is the limit, so that a copy takes the time of other packets. Loss alone rarely fills the window.
-  [[nodiscard]] bool is_link_limited() const;
-  // What the viewer may have outstanding.
-  [[nodiscard]] DataSize compute_window(Duration rtt) const;
   // Bytes per time in which a job was due. That is the link's rate if the link is the limit, and otherwise no less than
   // what the viewer has asked for. Before the first samples, it is what TCP's slow start delivers.
   [[nodiscard]] DataRate get_rate(Duration rtt) const;
@@ -33,10 +26,6 @@ class DeliveryEstimator {
   std::uint64_t packet_count_ = 0;
   TimePoint update_time_ = kDistantPast;
   TimePoint packet_time_ = kDistantPast;
-  TimePoint window_time_ = kDistantPast;
-  bool is_window_full_ = false;
-  double full_fraction_ = 0;  // Of the recent time.
-  DataRate peak_rate_;        // Since the link has become the limit.
   Duration mean_delay_{};
   Duration delay_deviation_{};
   int job_count_ = 0;

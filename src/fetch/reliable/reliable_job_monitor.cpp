@@ -34,6 +34,15 @@ void ReliableJobMonitor::update_estimates(TimePoint now, std::uint64_t packet_co
   delivery_.update_rate(now, packet_count, due_time);
 }
 
+// A sample far above the path's base includes a retransmission or the wait behind one, unless all paths show it.
+void ReliableJobMonitor::add_status(TimePoint now, Path& path) {
+  const std::optional<Duration> rtt = path.find_rtt_sample(now);
+  if (!rtt) return;
+  window_.add_rtt(now, *rtt);
+  PathEstimates& estimates = path.get_estimates();
+  estimates.add_rtt(std::min(*rtt, std::max(estimates.get_base_rtt() * 5 / 4, window_.get_min_rtt())));
+}
+
 bool ReliableJobMonitor::try_finish_job(TimePoint now, Path& path, PendingJob& job, Downloads& downloads) {
   Download& download = *find_download(downloads, job.segment);
   if (job.part_index == kCommitPartIndex) return download.has_commit() || now >= job.deadline;

@@ -8,10 +8,13 @@ namespace braidcast {
 // deadline. A retransmission and a dead sender look the same, so a sender owes an answer only after the usual stall.
 class ReliableJobMonitor final : public JobMonitor {
  public:
-  ReliableJobMonitor(const FetchState& state, DeliveryEstimator& delivery) : JobMonitor(state), delivery_(delivery) {}
+  ReliableJobMonitor(const FetchState& state, DeliveryEstimator& delivery, OutstandingWindow& window)
+      : JobMonitor(state), delivery_(delivery), window_(window) {}
 
   // Precedes JobTable::finish_jobs. `packet_count` is the viewer's total.
   void update_estimates(TimePoint now, std::uint64_t packet_count, Paths& paths);
+  // For the newest Status of a reliable `path`.
+  void add_status(TimePoint now, Path& path);
   bool try_finish_job(TimePoint now, Path& path, PendingJob& job, Downloads& downloads) override;
 
   [[nodiscard]] TimePoint find_next_timeout() const override;
@@ -21,6 +24,7 @@ class ReliableJobMonitor final : public JobMonitor {
 
  private:
   DeliveryEstimator& delivery_;
+  OutstandingWindow& window_;
 };
 
 // When the first packet of `job` can arrive. kNever while its part is not known to exist.

@@ -59,8 +59,8 @@ SegmentForecasts ReliableScheduler::select_segments(TimePoint now, const RateAll
   const DataRate stream_rate = state_.subscription.profile.get_rate();
   DataRate link_rate = state_.delivery.get_rate(state_.shortest_rtt);
   // Below the window, the connections deliver only what they were asked for.
-  if (!state_.delivery.is_link_limited()) link_rate = std::max(link_rate, stream_rate * kMinUnlimitedRateFactor);
-  SkipReason reason = state_.delivery.is_link_limited() ? SkipReason::kCongestion : SkipReason::kLate;
+  if (!state_.window.is_link_limited()) link_rate = std::max(link_rate, stream_rate * kMinUnlimitedRateFactor);
+  SkipReason reason = state_.window.is_link_limited() ? SkipReason::kCongestion : SkipReason::kLate;
   if (granted_rate < std::min(link_rate, stream_rate * 1.5)) reason = SkipReason::kIncomplete;
 
   const SegmentForecasts forecasts = forecast_segments(now, state_);
@@ -112,10 +112,6 @@ bool ReliableScheduler::request_copy(TimePoint now, const PendingJob& job, const
   return copy.packets != packets;
 }
 
-int ReliableScheduler::compute_window_size() const {
-  return static_cast<int>(state_.delivery.compute_window(state_.shortest_rtt) / kMaxIpPacketSize);
-}
-
 TimePoint ReliableScheduler::request_ranges(TimePoint now, const SegmentForecasts& segments,
                                             const RateAllocation& senders) {
   // Requests are retransmitted as often as media.
@@ -129,8 +125,8 @@ TimePoint ReliableScheduler::request_ranges(TimePoint now, const SegmentForecast
         if (release_time > now + lead) return release_time - lead;
         const bool is_repeated =
             index < std::ssize(download.get_parts()) && (download.get_parts()[index].requested & packets) != 0;
-        is_window_full_ =
-            !is_repeated && count_outstanding_packets(state_) >= std::max(compute_window_size(), kMinRangeSize);
+        is_window_full_ = !is_repeated && count_outstanding_packets(now, state_) >=
+                                              std::max(compute_window_size(now, state_), kMinRangeSize);
         const PendingJob job{.segment = download.get_segment(),
                              .part_index = static_cast<std::uint8_t>(index),
                              .packets = packets,
@@ -146,8 +142,8 @@ TimePoint ReliableScheduler::request_ranges(TimePoint now, const SegmentForecast
 
 PacketMask ReliableScheduler::assign_job(TimePoint now, PendingJob job, PacketMask likely_packets,
                                          const RateAllocation& senders) {
-  const int range_size = state_.delivery.is_link_limited()
-                             ? std::max(compute_window_size() / kWindowRangeCount, kMinRangeSize)
+  const int range_size = state_.window.is_link_limited()
+                             ? std::max(compute_window_size(now, state_) / kWindowRangeCount, kMinRangeSize)
                              : kPacketsPerPart;
   const auto get_queue_length = [&](const SenderRate& sender) {
     return estimate_queue_length(now, state_, *sender.path);

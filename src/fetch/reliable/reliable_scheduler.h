@@ -33,7 +33,6 @@ class ReliableScheduler {
   // Gives the first packets of `job` to one of `senders`, and returns those, or none while the senders' limits refuse.
   // Only `likely_packets` count toward the sender's share.
   PacketMask assign_job(TimePoint now, PendingJob job, PacketMask likely_packets, const RateAllocation& senders);
-  [[nodiscard]] int compute_window_size() const;
 
   const FetchState& state_;
   JobTable& jobs_;

@@ -17,31 +17,48 @@ constexpr Duration kLimitedLinkReserve = 600ms;
 constexpr Duration kIdleQueueDuration = 100ms;
 constexpr Duration kMinProbeIngestTime = 300ms;
 
+// A slow link delays the evidence of a part by its whole queue, so the predicted parts count too.
+int count_existing_packets(TimePoint now, const FetchState& state, const Download& download) {
+  const StreamProfile& profile = state.subscription.profile;
+  if (download.has_end()) return download.get_packet_count();
+  const Duration ingested_duration =
+      std::clamp<Duration>(now - download.ingest_time, 0ms, profile.get_segment_duration());
+  return std::max(static_cast<int>(profile.get_rate() * ingested_duration / kMaxIpPacketSize),
+                  (download.get_known_part_count() + 1) * kPacketsPerPart);
+}
+
 }  // namespace
 
-int count_outstanding_packets(const FetchState& state, const Path& path) {
+int count_outstanding_packets(TimePoint now, const FetchState& state) {
   int packet_count = 0;
-  for (const PendingJob& job : path.get_jobs()) {
-    const Download& download = *find_download(state.subscription.downloads, job.segment);
-    if (job.part_index > download.get_known_part_count() && job.segment >= state.subscription.newest_segment) continue;
-    packet_count +=
-        std::popcount(job.packets & ~job.received & make_position_mask(job.part_index, download.get_packet_count()));
+  for (const auto& path : state.paths) {
+    for (const PendingJob& job : path->get_jobs()) {
+      const int end_position =
+          count_existing_packets(now, state, *find_download(state.subscription.downloads, job.segment));
+      if (job.part_index * kPacketsPerPart < end_position) packet_count += std::popcount(job.packets & ~job.received);
+    }
   }
   return packet_count;
 }
 
-int count_outstanding_packets(const FetchState& state) {
-  int packet_count = 0;
-  for (const auto& path : state.paths) packet_count += count_outstanding_packets(state, *path);
-  return packet_count;
+Duration find_base_rtt(const FetchState& state) {
+  Duration rtt = state.shortest_rtt;
+  for (const auto& path : state.paths) {
+    if (path->is_open()) rtt = std::min(rtt, path->get_estimates().get_base_rtt());
+  }
+  return rtt;
+}
+
+int compute_window_size(TimePoint now, const FetchState& state) {
+  const Duration rtt = find_base_rtt(state);
+  return static_cast<int>(state.delivery.get_rate(rtt) * state.window.compute_duration(now, rtt) / kMaxIpPacketSize);
 }
 
 SegmentForecasts select_reliable_segments(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts,
                                           DataRate rate) {
   if (!state.policy.whole_skips) return forecasts;
-  const int outstanding_count = count_outstanding_packets(state);
-  int queued_count = outstanding_count;
-  const Duration link_reserve = state.delivery.is_link_limited() ? kLimitedLinkReserve : 0ms;
+  int queued_count = count_outstanding_packets(now, state);
+  const Duration link_reserve = state.window.is_link_limited() ? kLimitedLinkReserve : 0ms;
   bool has_started =
       state.subscription.has_played || std::ranges::any_of(state.subscription.downloads, &Download::has_all_parts);
   SegmentForecasts selection;

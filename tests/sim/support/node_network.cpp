@@ -6,9 +6,9 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kStepDuration = 5ms;  // Also the delay of each link.
+constexpr DataSize kTcpHeaderSize{46};   // A packet's share of the headers of IP, TCP and TLS.
 constexpr int kChunksPerSegment = 5;
 constexpr Duration kChunkDuration = Duration{1s} / kChunksPerSegment;
-constexpr std::size_t kChunkSize = 188 * 20;
 
 }  // namespace
 
@@ -43,12 +43,26 @@ Viewer& NodeNetwork::start_viewer(int port, const std::vector<int>& seeder_ports
   return static_cast<Viewer&>(*host.node);
 }
 
+TcpLinkModel& NodeNetwork::start_websocket_viewer(int port, const std::vector<int>& seeder_ports,
+                                                  const TcpLinkProfile& link, std::uint64_t random_seed) {
+  Host& host = replace_host(port);
+  ViewerConfig config{.token = issue_viewer_token(kKey, 1, 0), .entropy = draw_entropy()};
+  config.has_sessions = true;
+  config.transport = Transport::kWebSocket;
+  std::ranges::transform(seeder_ports, std::back_inserter(config.websocket_urls), make_websocket_url);
+  host.node = std::make_unique<Viewer>(config, host);
+  return host.tcp_link.emplace(link, random_seed);
+}
+
 void NodeNetwork::advance_time(Duration duration) {
   for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kStepDuration) {
-    for (const RoutedDatagram& datagram : std::exchange(in_flight_, {})) {
+    while (!in_flight_.empty() && in_flight_.begin()->first <= now_) {
+      const RoutedDatagram datagram = std::move(in_flight_.extract(in_flight_.begin()).mapped());
+      Endpoint source = make_endpoint(datagram.source_port);
+      source.transport = datagram.transport;
       const auto entry = hosts_.find(datagram.destination_port);
       if (entry != hosts_.end() && entry->second.is_running())
-        entry->second.node->receive_datagram(now_, {make_endpoint(datagram.source_port), datagram.payload});
+        entry->second.node->receive_datagram(now_, {source, datagram.payload});
     }
     for (auto& [port, host] : hosts_) {
       if (!host.is_running()) continue;
@@ -78,7 +92,7 @@ void NodeNetwork::ingest_chunk(Host& host) {
   }
   if (host.label == 0) return;
   // The time makes each chunk unique, and the feeds with one label identical.
-  std::string chunk(kChunkSize, host.label);
+  std::string chunk(segment_size_ / kChunksPerSegment, host.label);
   std::ranges::copy(std::to_string(now_.time_since_epoch().count()), chunk.begin() + 1);
   publisher.append_media(now_, now_, view_bytes(chunk));
 }
@@ -87,7 +101,16 @@ void NodeNetwork::Host::send_burst(const Burst& burst) {
   const int destination_port = burst.destination.port;
   if (network.blocked_links_.contains(std::minmax(port, destination_port))) return;
   const auto send_payload = [&](ByteView payload) {
-    network.in_flight_.push_back({port, destination_port, Bytes(payload.begin(), payload.end())});
+    TimePoint arrival_time = network.now_ + kStepDuration;
+    if (burst.destination.is_reliable()) {
+      const bool is_downlink = !tcp_link;
+      TcpLinkModel& link = (is_downlink ? network.hosts_.at(destination_port).tcp_link : tcp_link).value();
+      arrival_time = link.transmit_datagram(network.now_, is_downlink ? port : destination_port, is_downlink,
+                                            DataSize{std::ssize(payload)} + kTcpHeaderSize);
+    }
+    network.in_flight_.emplace(
+        arrival_time,
+        RoutedDatagram{port, destination_port, Bytes(payload.begin(), payload.end()), burst.destination.transport});
   };
   for (const PacketSelection& selection : burst.selections) {
     for (PacketMask mask = selection.packets; mask != 0; mask &= mask - 1)

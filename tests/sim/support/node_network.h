@@ -1,5 +1,6 @@
-// Nodes with any configuration on lossless links in virtual time, for what a scenario cannot express. Each node has a
-// port of one address. Each segment begins with the label of its publisher, so tests judge by the bytes.
+// Nodes with any configuration on lossless links or a model of TCP, in virtual time, for what a scenario cannot
+// express. Each node has a port of one address. Each segment begins with the label of its publisher, so tests judge by
+// the bytes.
 #pragma once
 
 #include <map>
@@ -7,6 +8,7 @@
 
 #include "publisher/publisher.h"
 #include "seeder/seeder.h"
+#include "sim/support/tcp_link_model.h"
 #include "viewer/viewer.h"
 
 namespace braidcast {
@@ -28,6 +30,7 @@ class NodeNetwork {
   static inline const PublisherKey kKey{Secret{7}};
 
   static Endpoint make_endpoint(int port) { return Endpoint::from_ipv4(0x0A000001, static_cast<std::uint16_t>(port)); }
+  static WebSocketUrl make_websocket_url(int port) { return {"10.0.0.1", static_cast<std::uint16_t>(port)}; }
   static std::vector<Endpoint> make_endpoints(const std::vector<int>& ports);
 
   // Each replaces the process on `port`, and sets the entropy. A server's `unix_time_offset` is its clock error.
@@ -36,6 +39,10 @@ class NodeNetwork {
   Seeder& start_seeder(int port, SeederConfig config);
   Viewer& start_viewer(int port, const std::vector<int>& seeder_ports,
                        const ViewerToken& token = issue_viewer_token(kKey, 1, 0));
+  // Its seeders need `make_websocket_url(port)`. Returns its link.
+  TcpLinkModel& start_websocket_viewer(int port, const std::vector<int>& seeder_ports, const TcpLinkProfile& link,
+                                       std::uint64_t random_seed);
+  void set_segment_size(std::size_t size) { segment_size_ = size; }
   void kill_node(int port) { hosts_.at(port).node.reset(); }
   // At the end of the publisher's open segment.
   void end_input(int port) { hosts_.at(port).is_input_ending = true; }
@@ -58,12 +65,14 @@ class NodeNetwork {
     char label = 0;  // 0 without input.
     bool is_input_ending = false;
     int chunk_count = 0;
+    std::optional<TcpLinkModel> tcp_link;
     std::unique_ptr<Node> node;
   };
   struct RoutedDatagram {
     int source_port = 0;
     int destination_port = 0;
     Bytes payload;
+    Transport transport = Transport::kDatagram;
   };
 
   Host& replace_host(int port);
@@ -73,7 +82,8 @@ class NodeNetwork {
   TimePoint now_{};
   int start_count_ = 0;
   std::set<std::pair<int, int>> blocked_links_;
-  std::vector<RoutedDatagram> in_flight_;
+  std::size_t segment_size_ = 18'800;
+  std::multimap<TimePoint, RoutedDatagram> in_flight_;  // By arrival time.
   std::map<int, Host> hosts_;
 };
 

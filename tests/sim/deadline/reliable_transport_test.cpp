@@ -1,0 +1,95 @@
+// WebSocket viewers on a model of TCP. bench/websocket_links.py runs the same links on the kernel's.
+#include <gtest/gtest.h>
+
+#include "sim/support/node_network.h"
+
+namespace braidcast {
+namespace {
+
+constexpr int kSegmentSize = 500'080;
+constexpr int kViewerCount = 4;
+constexpr int kSegmentCount = 32;
+
+struct Totals {
+  int played_count = 0;
+  int skipped_count = 0;
+  double wire_ratio = 0;  // Bytes on the downlinks per published byte.
+};
+
+// Counts from 8 s after the joins, when the links change from `initial_profile` and one of nine seeders dies. A second
+// is later cut off from the viewers.
+Totals run_viewers(const TcpLinkProfile& profile, const std::optional<TcpLinkProfile>& initial_profile = {}) {
+  constexpr int kPublisherPort = 1;
+  constexpr int kFirstViewerPort = 100;
+  const std::vector<int> seeder_ports{10, 11, 12, 13, 14, 15, 16, 17, 18};
+  NodeNetwork network;
+  network.set_segment_size(kSegmentSize);
+  network.start_publisher(kPublisherPort, 'a');
+  for (const int port : seeder_ports) {
+    network.start_seeder(port, {.publishers = {NodeNetwork::make_endpoint(kPublisherPort)},
+                                .websocket_url = NodeNetwork::make_websocket_url(port)});
+  }
+  network.advance_time(4s);
+  std::vector<TcpLinkModel*> links;
+  for (int index = 0; index < kViewerCount; ++index) {
+    links.push_back(&network.start_websocket_viewer(kFirstViewerPort + index, seeder_ports,
+                                                    initial_profile.value_or(profile), index + 1));
+    network.advance_time(255ms);
+  }
+  network.advance_time(8s);
+
+  Totals totals;
+  const auto add_counters = [&](int sign) {
+    for (int index = 0; index < kViewerCount; ++index) {
+      const NodeNetwork::Observations& observations = network.get_observations(kFirstViewerPort + index);
+      totals.played_count += sign * static_cast<int>(observations.played_labels.size());
+      totals.skipped_count += sign * observations.skipped_count;
+      totals.wire_ratio +=
+          sign * (links[index]->get_downlink_size() / DataSize{kSegmentSize}) / kViewerCount / kSegmentCount;
+    }
+  };
+  add_counters(-1);
+  for (TcpLinkModel* link : links) link->set_profile(profile);
+  network.kill_node(seeder_ports[0]);
+  network.advance_time(kSegmentCount / 2 * 1s);
+  for (int index = 0; index < kViewerCount; ++index) network.block_link(seeder_ports[1], kFirstViewerPort + index);
+  network.advance_time(kSegmentCount / 2 * 1s);
+  add_counters(1);
+  return totals;
+}
+
+TEST(ReliableTransportTest, SkipsNothingAtFivePercentLossWithinTheByteBudget) {
+  const Totals totals = run_viewers({.loss_ratio = 0.05, .rtt = 150ms});
+  EXPECT_EQ(totals.played_count, kViewerCount * kSegmentCount);
+  EXPECT_EQ(totals.skipped_count, 0);
+  EXPECT_LT(totals.wire_ratio, 1.2);
+}
+
+// The target is 99%; see docs/known-issues.md.
+TEST(ReliableTransportTest, PlaysNearlyAllSegmentsOnTheWorstLink) {
+  EXPECT_GT(run_viewers({.loss_ratio = 0.1, .rtt = 300ms}).played_count, 0.95 * kViewerCount * kSegmentCount);
+}
+
+TEST(ReliableTransportTest, CopiesDoNotFillALinkWithLittleToSpare) {
+  const Totals totals = run_viewers({.loss_ratio = 0.01, .rtt = 60ms, .downlink_rate = DataRate::from_mbps(6)});
+  EXPECT_GE(totals.played_count, kViewerCount * kSegmentCount - 1);
+  EXPECT_LT(totals.wire_ratio, 1.2);
+}
+
+TEST(ReliableTransportTest, SlowLinkCarriesWholeSegments) {
+  const Totals totals = run_viewers({.downlink_rate = DataRate::from_mbps(3)});
+  EXPECT_GT(totals.played_count, 0.62 * kViewerCount * kSegmentCount);  // The link carries 70%.
+}
+
+TEST(ReliableTransportTest, LongerRoundTripCostsNoSegment) {
+  EXPECT_EQ(run_viewers({.rtt = 300ms}, TcpLinkProfile{}).played_count, kViewerCount * kSegmentCount);
+}
+
+TEST(ReliableTransportTest, FollowsALinkThatSlowsDownOrRecovers) {
+  const TcpLinkProfile slow_link{.downlink_rate = DataRate::from_mbps(3)};
+  EXPECT_GT(run_viewers(slow_link, TcpLinkProfile{}).played_count, 0.62 * kViewerCount * kSegmentCount);
+  EXPECT_GE(run_viewers({}, slow_link).played_count, kViewerCount * (kSegmentCount - 3));
+}
+
+}  // namespace
+}  // namespace braidcast
