@@ -28,6 +28,7 @@ const MAX_JOIN_LATENESS = 3;
 const MAX_SEEK_ERROR = 0.5;
 const MAX_SEEK_RETRY_COUNT = 2;
 const PROGRESS_TIMEOUT = 0.7;
+const MIN_STALL_DURATION = 0.25;
 // Without progress although the media is there.
 const STALL_TIMEOUT = 4;
 // A failure after this much playback counts as the first again.
@@ -45,6 +46,7 @@ export class LivePlayer {
   #video;
   #lastFrame;
   #handleCue;
+  #handleStall;
   #listeners = new ListenerSet();
   #intervalId;
   #timeline = new MediaTimeline();
@@ -65,6 +67,7 @@ export class LivePlayer {
   #seekRetryCount = 0;
   #position = 0; // The latest of the element.
   #progressTime = -Infinity;
+  #isWaitExpected = true; // Since `#progressTime`.
   #stallTime = Infinity;
   #failure = { count: 0, position: -Infinity };
   #undecodableKeyframeCount = 0;
@@ -76,13 +79,16 @@ export class LivePlayer {
 
   /**
    * `lastFrame` is a canvas that covers `video` while that has no picture. `handleCue` gets each SCTE-35 cue as it is played.
+   * `handleStall` is called after the picture has stood for another reason than a pause, a fan's seek or a break in the media.
    * @param {HTMLVideoElement} video
-   * @param {{lastFrame: HTMLCanvasElement, handleCue?: (cue: TimedCue, programTimeMs: number | null) => void}} options
+   * @param {{lastFrame: HTMLCanvasElement, handleCue?: (cue: TimedCue, programTimeMs: number | null) => void,
+   *   handleStall?: (duration: number) => void}} options
    */
-  constructor(video, { lastFrame, handleCue = () => {} }) {
+  constructor(video, { lastFrame, handleCue = () => {}, handleStall = () => {} }) {
     this.#video = video;
     this.#lastFrame = lastFrame;
     this.#handleCue = handleCue;
+    this.#handleStall = handleStall;
     this.captionTracks = new CaptionTracks(video);
     this.#listeners.addListener(video, 'loadeddata', () => (lastFrame.hidden ||= video.videoWidth > 0));
     this.#listeners.addListener(video, 'error', () => video.error && this.#handleError(video.error.message));
@@ -309,6 +315,7 @@ export class LivePlayer {
 
   #controlPlayback() {
     if (this.#timeline.end === 0) return;
+    this.#isWaitExpected ||= this.isPaused || this.isReplaying || document.hidden || this.#timeline.hasEnded;
     if (this.#writer) this.#verifySeek();
     if (this.#writer) this.#recordProgress();
     if (!this.#writer) this.#resumePlayback();
@@ -323,6 +330,10 @@ export class LivePlayer {
     if (this.#video.seeking) return;
     this.#position = this.#writer.position;
     if (this.#video.paused || this.#writer.isSeeking || this.#position <= previousPosition + 0.002) return;
+    const waitDuration = readClock() - this.#progressTime;
+    const isAtBreak = Math.abs(this.#position - this.#timeline.breakTime) < MAX_LATENESS;
+    if (waitDuration > MIN_STALL_DURATION && !this.#isWaitExpected && !isAtBreak) this.#handleStall(waitDuration);
+    this.#isWaitExpected = false;
     this.#progressTime = readClock();
     this.#stallTime = Infinity;
     if (this.#position > this.#failure.position + RECOVERY_DURATION) this.#failure.count = 0;

@@ -394,6 +394,7 @@ export class BraidcastPlayer extends EventTarget {
   #startLivePlayer() {
     this.#livePlayer = new LivePlayer(this.#video, {
       lastFrame: this.#lastFrame,
+      handleStall: (duration) => this.#fallback || this.#postCommand('reportStall', 1000 * duration),
       handleCue: ({ time, ...cue }, programTimeMs) => this.#dispatchDetail('scte35', { ...cue, position_s: time, program_time_ms: programTimeMs }),
     });
     this.#livePlayer.setAudioPreference(this.#audioPreference);

@@ -115,6 +115,11 @@ export class ViewerCore {
     this.#callModule('probeSeeder', address);
   }
 
+  /** @param {number} durationMs */
+  reportStall(durationMs) {
+    this.#exports?.reportStall(durationMs, false);
+  }
+
   stopViewer() {
     this.#callModule('stopViewer', '');
     this.#exports = null;

@@ -70,6 +70,10 @@ const COMMANDS = {
     }
     core.renewToken(nextToken = token);
   },
+  /** @param {number} durationMs */
+  reportStall(durationMs) {
+    core.reportStall(durationMs);
+  },
   stopViewer() {
     setTimeout(close, STOP_DELAY_MS);
     if (network) core.stopViewer();

@@ -168,3 +168,23 @@ def test_ticket_is_renewed_by_a_new_link_and_by_the_backend(deployment, site, ma
     wait_until(lambda: len(match_publisher.read_events("published")) > published_count + 20, "the short token's expiry")
     assert posted_tokens == 2 * [short_token] and browser.current_url == f"{site.url}#{tokens[0]}"
     assert browser.execute_script("return labels") == ["Live"]
+
+
+def test_session_log_has_a_stall_of_the_element_but_not_a_pause(deployment, site, clip_path, browser):
+    log_paths = [deployment.directory / f"sessions{index}.jsonl" for index in range(4)]
+    for path in log_paths:
+        deployment.start_seeder("--session-log", path)
+    site.write_config(deployment.get_seeder_addresses())
+    deployment.start_publisher(clip_path).wait_for_events("published", 4)
+    open_page(site, browser)
+    browser.find_element("id", "pause").click()
+    wait_until(lambda: read_time_behind_s(browser) >= 6, "a pause of 6 s")
+    browser.find_element("id", "live").click()
+    browser.wait_for_state("Live")
+    # The element stands for 2 s at its position, without a pause.
+    browser.execute_script("""const video = document.querySelector('video');
+        Object.defineProperty(video, 'currentTime', { value: video.currentTime, configurable: true, writable: true });
+        setTimeout(() => delete video.currentTime, 2000);""")
+    stall_durations_ms = wait_until(
+        lambda: re.findall(r'"stall_ms": ?(\d+)', "".join(path.read_text() for path in log_paths)), "a stall's record")
+    assert 1400 < max(map(int, stall_durations_ms)) < 3500
