@@ -34,8 +34,12 @@ def assert_identical_playback(viewer, media):
     wait_until(lambda: viewer.output_path.stat().st_size >= len(media) or viewer.read_events("skipped"), "all media")
     assert viewer.read_events("skipped") == []
     assert viewer.output_path.read_bytes() == media
-    times_ms = [event["time_ms"] for event in viewer.read_events("played") if event["size_bytes"] > 100_000]
-    assert max(later - earlier for earlier, later in zip(times_ms, times_ms[1:])) < 1200
+    delays_ms, position_ms = [], 0
+    for event in viewer.read_events("played"):
+        if event["size_bytes"] > 100_000:
+            delays_ms.append(event["time_ms"] - position_ms)
+        position_ms += event["size_bytes"] * 8000 / MUX_RATE_BPS
+    assert max(delays_ms) - delays_ms[0] < 200, delays_ms
 
 
 def assert_reports_match_gap(viewer, media):
