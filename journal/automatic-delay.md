@@ -54,4 +54,10 @@ The checker holds each viewer to its reported delay, for plays and for reports o
 - A test skipped 2 to 5 segments on a clean link, and the model's margin went from 100 to 130 ms for that. The cause was another: beside a standby, the
   publisher holds the stream's last segment for 300 ms. The margin stayed, because a fixed 500 ms does skip.
 - Chromium froze for 137, 683 and 1,517 ms without a skip. Early release waited for the first part of the next segment, so the page had a segment only
-  50 ms before it presented it. Chromium's audio renderer seems to ask for more buffer after each underflow.
+  50 ms before it presented it. Chromium's audio renderer seems to ask for more buffer after each underflow. Two runs on the clean link were frozen for
+  3.9 and 3.1% of the time, with medians of 556 and 611 ms. With segments released as soon as they are complete, three runs were frozen for 0, 0 and 0.25%.
+
+## Open
+
+- One of two runs with 100 ms segments had a median of 755 ms, where the target is 550. It was not traced, and the machine was busy.
+- The page's runs have 3,358 segments, which cannot show 1e-4. Only the simulator has enough.

@@ -87,7 +87,7 @@ std::vector<RunRecords> split_by_stream(RunRecords records, std::size_t stream_c
 
 Duration ViewerRecord::find_live_delay(TrueTime ingest_time, Duration default_delay) const {
   const auto later = std::ranges::upper_bound(live_delays, ingest_time, {}, &LiveDelayRecord::time);
-  return later == live_delays.begin() ? default_delay : std::prev(later)->live_delay;
+  return later == live_delays.begin() ? default_delay : std::min(std::prev(later)->live_delay, default_delay);
 }
 
 }  // namespace braidcast
