@@ -137,6 +137,9 @@ Over eight seeds, 15 of 6,224 segments were skipped, against 3 before the redesi
 The named constants of `src/fetch`, without the scheduler for TCP, were 329 in 0.3.0 and 340 with two estimators, and are 338. The aim was fewer than in 0.3.0.
 The search and the overflow limit remain as two rules of one controller, because a token bucket shows no capacity.
 
+On steady links the redesign changes nothing measurable. With 150 viewers of `match`, requests per viewer and second were 8.40 before and 8.42 after, bursts 39.6 and 39.7 packets,
+and the overhead 12.46% and 12.47%. With all 2,000 it is 13.3% either way. `wifi_outages` has no skip and no stall, and `shared_bottleneck` at most 1.23 TCP shares.
+
 ## Short delays on narrow links
 
 At a 2 s delay, on 8.5 Mbit/s with 300 ms, 10% loss in runs of four and a size variation of 0.5, viewers skipped as much without failures as with them. The last round's
@@ -147,13 +150,13 @@ copies took 150 to 200 packets of each segment. That delayed the next segment, w
 | None | 435 of 2,193 | 98% |
 | Requests half a round trip earlier | 210 of 2,190 | 68% |
 | A last round accepts a risk of 3%, not 0.1%, under 2.5 times the stream's rate | 237 of 2,200 | 59% |
-| Both, with the lead derived from the variation of sizes | 68 of 1,102 | 47% |
+| Both, with the lead derived from the variation of sizes | 104 of 2,200 | 43% |
 | Dropped, each alone: a last batch of 140 ms; copies in the round before; no wait for a batch; a five times longer memory of the capacity | 360; 445; 528; 435 | |
 
 The earlier requests help because a large segment's parts exist before the times that its mean size predicts. The lower risk first depended on the pacing rate, which is low
 for every new viewer, and cost `low_delay_worst_link` 7 skips of 4,321. It depends on the measured capacity.
 
-`recovery` still fails there, and at 3 s on 6 Mbit/s (45 of 2,226, from 63). A segment of 1.5 times the mean needs 85% of the first link and 120% of the second. It leaves
+`recovery` still fails there, and at 3 s on 6 Mbit/s (48 of 2,229, from 63). A segment of 1.5 times the mean needs 85% of the first link and 120% of the second. It leaves
 two repair rounds and no room for copies, and one run of losses takes all twelve copies of a request once in 240 times.
 
 ## What remains of the known issues

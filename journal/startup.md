@@ -79,10 +79,10 @@ the 99th percentile under 2 s. The switch's whole lead would leave a viewer 1.5 
 
 Simulated, `surge`, as median and p99 in ms. No run had a skip or a stall.
 
-| links | before (seed 1) | with the lead (half the scale, seed 4) |
+| links | before (seed 1) | with the lead (fresh seed 9612) |
 | --- | --- | --- |
-| 12 to 100 Mbit/s, up to 115 ms and 2% loss | 1,503, 2,681 | 1,608, 1,903 |
-| 12 Mbit/s, 115 ms and 2% | 1,917, 2,966 | 1,811, 1,938 |
+| 12 to 100 Mbit/s, up to 115 ms and 2% loss | 1,503, 2,681 | 1,508, 1,905 |
+| 12 Mbit/s, 115 ms and 2% | 1,917, 2,966 | 1,900, 1,949 |
 
 The cost: a viewer with a lead stalls in an outage that leaves a segment less than that lead. It skips no more than before.
 
