@@ -55,3 +55,8 @@ A takeover at a live delay of 2 s skips 15 to 125 segments instead of 165 to 198
 on seeds 1 to 12. On those seeds, the other stalls and the restart on a shared core had up to 8, and their expected failures permit 12.
 After later fixes, the stall on a shared core had none on seeds 1 to 18, and is an ordinary test. That restart still fails on seeds 14 and 15.
 `LongStall` has 80 and 136 on two seeds with 0.2.0. Restarts of seeders with 0.03 cores had up to 44 at 360 viewers, and 1,398 at 600.
+
+## The last segment
+
+Most violations that came and went with unrelated changes concerned the stream's last segment. After it all senders are silent, which passed for a stall, so each
+got one request in 600 ms. That throttle now ends with the final commit. `LongStallOnASharedCore` breaks `recovery` on 0 of 16 seeds instead of 1, in that segment. The cause was read from the code, not traced.

@@ -252,8 +252,10 @@ void ViewerFetcher::send_requests(TimePoint now) {
   // Jobs that wait for a part would otherwise leave together when it arrives.
   const DataRate pacing_rate = state_.has_reliable_senders ? DataRate{} : state_.link.get_pacing_rate();
   const bool has_exact_timing = !state_.has_reliable_senders && state_.link.has_shallow_queue();
+  // After the end of the stream, silence is no stall, and a throttle would cost the last segment its repair rounds.
+  const bool has_ended = !get_recent_commits().empty() && get_recent_commits().back().flags.is_end_of_stream;
   const bool is_stalled =
-      !std::exchange(has_urgent_polls_, false) && is_pool_stalled(now, state_.paths, state_.pool_delay);
+      !std::exchange(has_urgent_polls_, false) && !has_ended && is_pool_stalled(now, state_.paths, state_.pool_delay);
   const auto compute_send_time = [&](const Path& path) {
     const bool is_throttled =
         is_stalled && path.has_connection() && path.get_last_send_time() > path.get_last_receive_time();
