@@ -59,8 +59,10 @@ void QualityMeter::emit_event(Event event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event); played != nullptr && !played->is_preroll)
     record_played(*played);
   if (const auto* skip = std::get_if<SkippedEvent>(&event); skip != nullptr && !skip->precedes_start) {
+    // kNoKeyframe is the consequence of an earlier skip, whose reason names the cause.
+    if (skip->reason != SkipReason::kNoKeyframe || session_.report.skipped_segments == 0)
+      session_.report.last_skip_reason = static_cast<std::uint8_t>(skip->reason);
     session_.report.skipped_segments += skip->segment_count;
-    session_.report.last_skip_reason = static_cast<std::uint8_t>(skip->reason);
     session_.skipped_duration += skip->duration;
   }
   output_.emit_event(std::move(event));
