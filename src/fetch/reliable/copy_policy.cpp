@@ -30,8 +30,9 @@ Duration compute_job_duration(const FetchState& state) { return state.shortest_r
 // Whether jobs are late because of the link's queue, which copies would lengthen.
 bool is_queueing(const FetchState& state) {
   const Duration rtt = find_base_rtt(state);
-  return state.window.is_link_limited() ||
-         state.delivery.get_mean_delay() > kMaxLossDelayRttCount * rtt + kMaxLossDelayMargin;
+  // Delays count from the round trip, which includes a standing queue.
+  const Duration delay = state.delivery.get_mean_delay() + std::max<Duration>(state.window.get_min_rtt() - rtt, 0ms);
+  return state.window.is_link_limited() || delay > kMaxLossDelayRttCount * rtt + kMaxLossDelayMargin;
 }
 
 // The only evidence of a part may be in the connection that has stalled, so the next parts are presumed to exist.
