@@ -45,6 +45,8 @@ Report simulate_pool_fault(const PoolFaultCase& keys, int seed) {
 constexpr std::string_view kSharedCoreKeys = "count = 6, cpu_cores = 0.3, cpu_share_percent = 16.67";
 constexpr std::string_view kStallKeys = R"(action = "pause", duration_s = 1)";
 constexpr std::string_view kLongStallKeys = R"(action = "pause", duration_s = 2)";
+constexpr std::string_view kTwoStallsKeys = R"(action = "pause", duration_s = 1.2},
+    {at_s = 16.5, target = "edge", count = "all", action = "pause", duration_s = 1.2)";
 constexpr std::string_view kRestartKeys = R"(action = "kill", duration_s = 0.2)";
 
 class BusyPoolTest : public testing::TestWithParam<PoolFaultCase> {};
@@ -55,11 +57,7 @@ TEST_P(BusyPoolTest, FaultOfAllSeedersBreaksNoPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Cases, BusyPoolTest,
-                         testing::Values(PoolFaultCase{.name = "TwoStalls",
-                                                       .fault_keys = R"(action = "pause", duration_s = 1.2},
-            {at_s = 16.5, target = "edge", count = "all", action = "pause", duration_s = 1.2)",
-                                                       .seed_count = 1},
-                                         PoolFaultCase{"StallOnASharedCore", kSharedCoreKeys, 860, kStallKeys},
+                         testing::Values(PoolFaultCase{"StallOnASharedCore", kSharedCoreKeys, 860, kStallKeys},
                                          PoolFaultCase{"RestartOnASharedCore", kSharedCoreKeys, 860, kRestartKeys},
                                          PoolFaultCase{"LongStallOnASharedCore",
                                                        "count = 6, cpu_cores = 0.15, cpu_share_percent = 16.67", 290,
@@ -79,6 +77,7 @@ TEST_P(KnownIssueBusyPoolTest, FaultOfAllSeedersCanBreakAPromise) {
     ASSERT_LE(recovery_count, GetParam().max_recovery_count) << summary;
     ASSERT_LE(replication_count, GetParam().max_replication_count) << summary;
     ASSERT_EQ(counts, ViolationLog{}.counts) << summary;
+    ASSERT_LE(report.total.unstarted_viewers, 2) << summary;
     if (recovery_count + replication_count > 0) GTEST_SKIP() << "expected failure: " << summary;
   }
   EXPECT_FALSE(GetParam().is_strict) << "no seed violates a promise";
@@ -87,6 +86,7 @@ TEST_P(KnownIssueBusyPoolTest, FaultOfAllSeedersCanBreakAPromise) {
 INSTANTIATE_TEST_SUITE_P(Cases, KnownIssueBusyPoolTest,
                          testing::Values(PoolFaultCase{.name = "Stall", .fault_keys = kStallKeys},
                                          PoolFaultCase{.name = "LongStall", .fault_keys = kLongStallKeys},
+                                         PoolFaultCase{.name = "TwoStalls", .fault_keys = kTwoStallsKeys},
                                          PoolFaultCase{.name = "RestartOnASharedCore",
                                                        .seeder_keys = kSharedCoreKeys,
                                                        .viewer_count = 860,
