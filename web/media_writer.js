@@ -102,7 +102,8 @@ export class MediaWriter {
 
   // Call when the timeline has grown, and regularly.
   writeSamples() {
-    if (this.#source.readyState === 'closed' || this.#video.error) return;
+    // The source is open before its event, whose handler cannot set the duration during an append.
+    if (this.#source.readyState === 'closed' || this.#source.onsourceopen || this.#video.error) return;
     if (this.#isClearing && !this.#isIdle) return;
     this.#isClearing = false;
     if (this.#videoReader?.isInterrupted) return this.seekTo(this.position);

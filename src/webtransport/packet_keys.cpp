@@ -4,6 +4,7 @@
 #include <gnutls/crypto.h>
 #include <sodium.h>
 
+#include <algorithm>
 #include <cstring>
 #include <stdexcept>
 
@@ -158,10 +159,11 @@ void PacketDecryptor::prefetch_keys(const std::optional<PacketDecryptor>& decryp
 }
 
 std::int64_t expand_packet_number(std::int64_t largest_number, std::int64_t truncated_number, std::size_t size) {
-  const std::int64_t expected = largest_number + 1;
+  constexpr std::int64_t kNumberLimit = std::int64_t{1} << 62;  // An acknowledgement cannot encode it.
+  const std::int64_t expected = std::min(largest_number + 1, kNumberLimit - 1);
   const std::int64_t window = std::int64_t{1} << 8 * size;
   const std::int64_t candidate = (expected & -window) | truncated_number;
-  if (candidate <= expected - window / 2 && candidate < (std::int64_t{1} << 62) - window) return candidate + window;
+  if (candidate <= expected - window / 2 && candidate < kNumberLimit - window) return candidate + window;
   return candidate > expected + window / 2 && candidate >= window ? candidate - window : candidate;
 }
 

@@ -40,7 +40,8 @@ std::optional<Duration> ReliableFrames::receive_ack(TimePoint now, const AckFram
   if (entries_.empty()) return rtt;
   const auto is_acknowledged = [&](const Transmission& transmission) {
     if (transmission.number == ack.largest_number) rtt = now - transmission.time;
-    return ack.has_number(transmission.number);
+    // An unused transmission lies below every range, so its search would visit them all.
+    return transmission.number >= 0 && ack.has_number(transmission.number);
   };
   const auto is_delivered = [&](const Entry& entry) {
     return std::ranges::any_of(entry.transmissions, is_acknowledged);

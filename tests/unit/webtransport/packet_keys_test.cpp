@@ -49,6 +49,7 @@ TEST(PacketKeysTest, PacketNumberIsTheNearestWithItsLowBytes) {
   EXPECT_EQ(expand_packet_number(0x1FE, 0x01, 1), 0x201);
   EXPECT_EQ(expand_packet_number(0x201, 0xFE, 1), 0x1FE);
   EXPECT_EQ(expand_packet_number(0xFFFF'FFFF, 0, 4), 0x1'0000'0000);
+  EXPECT_EQ(expand_packet_number((1LL << 62) - 1, 0, 1), (1LL << 62) - 256);
 }
 
 TEST(PacketKeysTest, PreviousKeyServesReorderedPacketsUntilItIsDiscarded) {
