@@ -52,7 +52,8 @@ is why some recovery points of intra refresh played and others never did. After 
 So a keyframe that is not an IDR picture gets a lead-in: a gray IDR picture, and skipped P pictures whose frame numbers count up to the keyframe's. With
 them the stream is valid, so the leading pictures are decoded too, instead of being removed. At first all of these got timestamps in the 5 ms before the keyframe.
 Wrong guess: that a browser would never show pictures that short. Chromium showed a gray one at the start of a MediaSource, and after a gap. So
-a lead-in is always entered by a seek to its keyframe, no video is appended before that seek, and leading pictures keep their own timestamps. The earlier attempt at an IDR
+a lead-in is always entered by a seek to its keyframe, no video is appended before that seek, and leading pictures keep their own timestamps. Under load a gray first picture still showed in two full test runs, and in 4 of 17 repetitions with the video appended 100 ms after the seek. With a duration in the initialization segment, against Chromium's low-delay mode, it showed in 2 of 21. Both changes were reverted.
+**The cause is open.** It was always the first picture of the first MediaSource, in place of the keyframe, and never one after a gap.
 picture failed for the commands that release older pictures; the filter for those stays. The recovery point message is removed from this form, or
 a seek would land behind the lead-in.
 

@@ -21,10 +21,11 @@ A fixed lead of 150 ms kept the default under 4 s, and would have taken a quarte
 | --- | --- | --- | --- |
 | Early release, starting at the live position (8 visits) | 1,294 (908 to 1,923) | 417 (339 to 544) | 424 |
 | Starting with the first segment, and catching up by the rate (10 visits) | 846 (798 to 980) | 350 (304 to 376) | 67 |
+| The same with the WebKitGTK changes and a newer core, at another load (20 visits) | 761 (698 to 872) | 308 (252 to 387) | 85 |
 
 The second row also preloads `braidcast.json`, which saved nothing visible: `viewer.wasm` arrives later. Wrong guess: that loading the page dominated. The viewer starts
 after 190 ms, and has sessions after 390 ms. The first segment is complete after 750 ms, and each further one takes 430 ms, which is 10 Mbit/s of the link's 50. The live
-position lies in the first, second or third, which gave the three clusters of the first row. **The 0.8 s target is missed by 50 ms.** What remains is in the handshakes and the
+position lies in the first, second or third, which gave the three clusters of the first row. **The 0.8 s target was missed in one run and met in the other.** What remains is in the handshakes and the
 viewer's initial rate.
 
 A jump to the live position instead of the faster rate was not built, because it decodes up to 2 s of pictures during a freeze. A join whose first segment takes over a
