@@ -116,10 +116,17 @@ And its own queue passed for a longer round trip, which lengthened the window an
 The small window is always full, so a lossy link that once got it kept it. The 74% at 6 Mbit/s were copies: they filled the link, which made more jobs late.
 The chosen row gives up some of the slowest links' segments so that no fast link is mistaken for one.
 
+The model then showed the same copies at 6 Mbit/s after a start with a backlog: the standing queue raised the round trip, which hid it from the mean delay. The window
+and that test now count from the paths' base round trips. Before the last of those changes, long runs skipped 0 of 30,420 segments at 5% and 30 of 3,356 at 10%;
+after it, 1 of 30,412 and 27 of 3,356. The one skip was not traced. Traces show jobs that are released and requested again; the suspected cause is a Status that has waited in
+its connection and makes its sender look as if it lags.
+
+In the audit's `websocket_faults`, before viewers released settled segments early, the median delay from ingest to playing was 3.77 s over UDP, and 3.72 to 3.78 s on four WebSocket links.
+
 ## CPU time
 
 In a profile of a seeder with 250 viewers on clean links, OpenSSL took a quarter of the process's time, and each part of 64 packets took two writes because
-UDP's limit of 54 applied. The records now use `AesGcm`, which has VAES, and a part is one write.
+UDP's limit of 54 applied. The records now use `AesGcm`, which has VAES, and a part is one write. The gain has not been measured.
 
 ## The audit of switches
 
