@@ -116,3 +116,39 @@ After it, they gave 7,513 (7,481 to 7,692) against 7,437 (6,619 to 8,297), or 4.
 - The fuzz targets `quic` and `quic_initial` ran 147,000 and 929,000 inputs without a finding.
 
 A review found that a message which the kernel refuses may still take a `MSG_ZEROCOPY` ID. Slots would then have been reused one message early. The arena now reads the completions after each refusal.
+
+## Independent review
+
+A model that wrote none of it read the server's side of src/webtransport at 87e771b3 against RFC 9000 and RFC 9001. It did not read the client, the certificates or the
+`MSG_ZEROCOPY` arena. It found no access out of bounds, no reuse of a nonce, no unbounded memory, and no way to exceed the amplification limit.
+
+### Defects
+
+| where | input | effect | state |
+| --- | --- | --- | --- |
+| reliable_frames.cpp:44, quic_frames.cpp:133 | No token. The client elicits 1,500 packets, and leaves 60 `NEW_CONNECTION_ID` frames unacknowledged by retiring IDs. It then repeats an ACK of 730 ranges, all below each frame's latest transmission and above its two earlier ones. A `max_ack_delay` of 16 s postpones the probe timeout. | Each packet causes 120 searches of all ranges. | Open. e671a957 covers only transmissions that are unused. A limit on the ranges that are read would cover all. |
+| webtransport_server.cpp:177, quic_connection.cpp:221 | A valid token, and any number of 38-byte packets with a `PATH_CHALLENGE`. | Each gets 1,200 bytes as `kAuthenticated`, which no grant limits and media waits for. About 5% of a thread's upload cap as input uses all of it. Without a token, the session becomes `kExcess` after 8 kB. | Open. |
+| packet_keys.cpp:143, quic_connection.cpp:98 | No token. Each packet has the next key phase. | Each derives two keys and allocates twice. RFC 9001, Section 6.2 lets a server refuse an update before it has acknowledged the previous one. | Open, and minor. |
+| packet_keys.cpp:161, http3_framing.cpp:48 | A valid token, and 2^31 packets whose numbers each rise by 2^31. | The number reached 2^62, and its acknowledgement shifted by over 63 bits, in a loop that may not end. | Fixed in e671a957. |
+
+Four departures from the RFCs harm only the client that causes them:
+
+- packet_keys.cpp:142 discards a packet with a new key and an old number, where RFC 9001, Section 6.4 requires `KEY_UPDATE_ERROR`.
+- connection_ids.cpp:28 accepts the retirement of an ID that is queued but unsent, where RFC 9000, Section 19.16 requires `PROTOCOL_VIOLATION`.
+- quic_packets.cpp:51 treats an invalid Retry token as none, where Section 8.1.2 recommends `INVALID_TOKEN`.
+- quic_connection.cpp:181 repeats the first flight for each repeated ClientHello, where RFC 9002, Section 6.2.3 permits a limited number. The amplification limit and the budget still apply.
+
+### What is sound
+
+| topic | what was checked |
+| --- | --- |
+| Bounds | The size checks before the sample and the 1,500-byte buffer, every read of `FrameReader`, the validated ranges that `has_number` reads again, the 64-byte header, and the batch's count and size in `send_datagrams`. |
+| Integers | Offsets are below 2^62 before any sum. ACK ranges cannot underflow. ngtcp2 limits `ack_delay_exponent` to 20 and `max_ack_delay` to 2^14 ms, and the backoff's shift is at most 16. |
+| Nonces | Only `PacketEncryptor` has the counter, a key update keeps it, and `install_keys` never replaces an encryptor. A dropped packet uses up its number. |
+| Key updates | The state changes only after authentication. The next key is derived ahead. The server starts an update only after an acknowledgement and the peer's last response. |
+| The cipher's limits | Each sender reserves its uses, one is left for the close, and `encrypt_packets` throws beyond 2^23. Forgeries are counted across keys. |
+| Duplicates | `ReceivedPackets` rejects whatever precedes its 16 ranges, before any frame is read. |
+| Amplification | The handshake, path frames, datagrams and the close all respect the budget. A probe from another address gets three times its own size. A stateless reset is smaller than its cause. |
+| Migration | Only the highest non-probing packet moves the path, and none during the handshake. Each move resets the budget and the challenges, and a failure returns to the validated address. |
+| Stateless resets | The secret differs between seeders. Threads share it, but an ID's first byte selects the thread, so no thread reveals the token of another's session. |
+| Memory | Streams and each TLS level buffer 16 kB, which take 32 kB with gaps. There are at most 17 streams, 4 early packets, 64 control frames and two IDs of each side. |

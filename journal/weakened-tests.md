@@ -224,3 +224,62 @@ Besides the continuity tests that are laxer above, three fault tests remain weak
 | The packet ring's IPv6 check subtracts the octets that the server received. | A lower threshold, because the former one wrongly counted traffic between seeders. It now has the form of the IPv4 check. Its author reports that it still fails without the ring. |
 | browser/.clang-tidy disables `bugprone-exception-escape` and `bugprone-dynamic-static-initializers`. | Laxer than 0.3.0 for the three sources in browser/, whose build has neither unwinding nor threads. The shared sources keep both checks. |
 | Two errors of the testbed no longer escape the text that they quote. | As strict: the test of trace errors keeps its cases, and gains one of invalid UTF-8. |
+
+## Changes from 22082649 to 87e771b3
+
+A model that wrote none of them read every change to an existing file in tests/sim, tests/audit, tests/e2e, tests/fuzz and src/testbed/check, and the later
+edits of the tests that are new in this range. Of the unit tests it read only those of continuity. Counts are simulated. No existing scenario file changed.
+All that are not listed are as strict or stricter.
+
+### Laxer without a proof
+
+| what had changed | finding |
+| --- | --- |
+| `TwoStalls` of `BusyPoolTest` permitted no violation on seed 1. It is now an expected failure that permits 12 and is not strict (b21a5611). | The test was right, and the system is not fixed. The bug is older: it shows on 2 of 8 seeds before and 3 of 8 after ([class-b-bugs.md](class-b-bugs.md)). The test stops at its first failing seed, so it bounds no later one. |
+| `KnownIssueCrowdThatIdleSeedersOfOneCoreAdmitIsShedAgain` requires over 835 playing viewers, not 850 (b21a5611). | The same: 3 of 8 seeds missed 850 before and after. Both assertions of 0.3.0 are now relaxed, and it still runs one seed. Both tests are known issues. |
+| `ShortDelayTest.AutomaticDelayFollowsEachLinkThroughSeederKills` permits a median delay of 750 ms at a round trip of 30 ms, not 650 (97fb4f19). | The test failed at 650 ms, and the limit was raised. Its author calls 650 a guess: the target is 700 ms to the screen, which the page reaches 150 ms before the deadline. The same commit took the standby out of the shared scenario; `KnownIssueLastSegmentIsLateBesideAStandby` keeps that case. |
+| `PlayerWithAClockGetsAShortSegmentAsSoonAsItIsComplete` requires half of the segments within 370 ms, not all within 340 (42ad5a2f). | The first form never passed. The second still tells that player from a paced one. |
+| `can_prove_continuity` requires no exact takeover after a restart of all seeders without saved publisher state (6dcd6522). | That includes a publisher which has outlived the restart and still has its lock. No test or journal gives two equal histories for it. |
+| For an unknown lag, the checker widens the bounds by 25.5 s instead of 13.5, and for 28 s after irregular timestamps instead of 1 s. It now does so for another encoder with under 16 s of input too. | Partly proved. `expect_loop_gives_same_commits` proves 12 s in one direction, and a loop has both. No test needs both for a stall or for another encoder. |
+| `OmissionOfAClipThatIsSentAgainWithinTheLagOfACopyIsReported` permits 23.8 s without a common flow, not 11.8. | The proof starts the successor at 11 s. The tested one starts at 10 s, and sees a second of silence that the proof's history lacks. |
+| The feeds of `NodeNetwork` got timestamps, so that its takeovers stay exact. | No test has the former input, unique bytes without timestamps, with those assertions. |
+| `FirstStreamReachesEverySeederLongAfterTheBootstrapPeerHasFailed` replaces an expected failure. | It adds 60 seeders and checks each, but publishes at least a minute after the kill. The former test published at once, and no test does now. |
+| `test_hls_fallback_seeks_backward_in_open_gops` is no longer an expected failure, and permits an error of the element for a seek within its buffer. | That error was the bug. Recovery within 2 s is now required, and docs/browser.md states the limit, but it has no expected failure and is no known issue. |
+
+### Laxer with a proof or a valid reason
+
+| what had changed | verdict |
+| --- | --- |
+| `OmissionOnFillerIsReportedByItsDeadline` has a UDP feed instead of SRT. | A restart on filler may be a late copy, unless the flow is the same. But no test has the former input. At 6534bf96 it keeps `deadline`, skips 36 of 72 segments against the limit of 12, and has 12 violations of `recovery`. |
+| Of the 13 continuity tests that 6dcd6522 relaxed, those with a variant on a common UDP flow or RTP have their former limits there. `LoopedInputContinuesInTheSameIteration` is restored as it was. | On the former input, which has no evidence of its lag, the bounds stay 10 to 18 s wider, and `StandbyThatJoinsALoopAtAnyPointLosesNothing` omits that input. `UndeclaredDelayOfOneIterationGivesTheSameCommits` and `expect_loop_gives_same_commits` are valid for loops. They compare the product's commits, not its inputs, so they say nothing about bytes that it omits. |
+| The `network` fuzzer's publishers share a multicast flow. | The same proof, because its bytes loop. The fuzzer no longer has a takeover with an unknown lag. |
+| `recovery` exempts a segment that no publisher received. | No protocol can play it. Up to 12 of the fall from 61 to 38 failing seeds in [unknown-lag.md](unknown-lag.md) are due to this. |
+| The audit dates a browser's join from the page's first event, not from its launch. | A launch of 3.2 s is not the product's. The loading of the page's scripts is, and is no longer counted either. |
+| The audit's `recovery` starts at a viewer's first segment after a switch, or after 5 s. | It owes nothing of a stream before it watches it. `switches` bounds that start, and a mutation trips each check. |
+| `test_slow_and_idle_clients_cost_bounded_memory_and_delay_nobody` opens its idle connections before the stream (c323e3ef). | The test was wrong: the stream could end before its first sample. Its limits are the same, but the 200 handshakes no longer coincide with playback. |
+| `test_hls_fallback_decodes_the_whole_open_gop_after_a_gap` accepts a gray first picture (a0fc3a91). | That check was new in this range. The bug is a known issue with its own expected failure, which is not strict. |
+
+### As strict or stricter
+
+| what had changed | verdict |
+| --- | --- |
+| `recovery` permits 2 s of skips instead of two segments, and the checkers take the segment duration from the scenario. | The same at 1 s, which all earlier scenarios have. |
+| The checker requires an exact takeover wherever the lag is known, and no longer excuses a repeat by whole iterations. The audit's `late_copy_of_loop` permits one segment instead of 15 s. | Stricter. |
+| Two tests of a viewer's pause require fewer skips, and test_lab.py counts 6 `viewer_down` instead of 8. | As strict: segments are released earlier. The lower bounds only show that the fault had an effect. |
+| The blocked page blocks for 7 s instead of 4, and other page tests observe pictures and the rate of audio instead of hls.js. | As strict: the page holds 3 s more. The two burst tests would also pass if no picture were recorded. |
+| test_takeover.py requires each segment within 200 ms of the first one's schedule, instead of intervals under 1.2 s. | As strict: that is the stall which it describes, and it now also finds a drift. An interval can be longer only after an early release. |
+| test_handshake_limiter.py and datagram_writer_test.html moved to tests/browser. | As strict: the same cases and limits, in Node.js instead of Chromium. |
+| test_package.py, test_token_issuers.py, test_monitoring.py and check_package_upgrade.py | They only gained cases. |
+| The earlier changes of test_tokens.py and test_rtmp_receiver.py, which had been compared only by name | As strict for today's product. A restored backup replaces the torn line of the former text file, and test_rtmp_input.py has the silent encoder. |
+| The earlier changes of `wire_observer`, `audited_seeder`, `viewer_media` and known_issue_restart_test.cpp | They follow wire version 4 and named streams, or moved to `ContinuityChecker` and `SuccessionTest`. None changed in this range. |
+| `KnownIssueViewersLoseTheOnlyLiveSeederOfALargerPool` permits 6 late viewers instead of 20. | A stricter bound, but it no longer fails once the bug is fixed. |
+| `SlowPublisher` passes arrival times, and an emulated uplink drains its queue at its current rate. | Accepted: a real socket does the first, and downlinks already did the second. The second is harsher when the rate falls and milder when it returns. |
+| Expected failures of continuity, full pools, narrow links, shapers and the page became ordinary tests. | Stricter, with the same seeds and workloads, except as listed above. |
+
+### What the new exemptions leave unchecked
+
+| exemption | what is checked | what is not |
+| --- | --- | --- |
+| Preroll has no deadline. | Its bytes, and that it leads from a keyframe to a first segment that has none. The count of skips still starts 5 s after the join. | The viewer labels it, also without `releases_early`. Preroll that repeats or overlaps a first segment with a keyframe passes. The audit records no preroll of a browser. |
+| A viewer is held to the automatic delay that it reports. | It is clamped to the scenario's maximum, which this review found missing. A test reports half of the true delay. | That the delay is short: only tests that limit `live_delay_ms` check that. |
+| The audit splits a viewer's record at each switch. | The checks in `VISIT_CHECKS`, and `switches`. | `progress` and `pictures`, although its README says that every check applies. |
