@@ -13,7 +13,7 @@ namespace {
 
 using enum InputKind;
 
-constexpr PublisherPlan kNextStreamPublisher{.kind = kFile, .start_time = 14s, .input_duration = 2s, .encoder = 1};
+const PublisherPlan kNextStreamPublisher{.kind = kFile, .start_time = 14s, .input_duration = 2s, .encoder = 1};
 
 // The primary is cut off at 3.5 s, within its fourth segment.
 SuccessionResult simulate_pipe_return(Duration standby_start_time, Duration reconnect_time) {

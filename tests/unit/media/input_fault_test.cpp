@@ -210,7 +210,7 @@ TEST_F(InputFaultTest, CutsByAudioWhenTheListedVideoIsAbsentOrUnreadable) {
     recorder = {};
     input.clear();
     sent_runs.clear();
-    detector = {};
+    detector = InputLossDetector();
     segmenter = Segmenter(InputKind::kNetwork, recorder.make_handler());
     send_audio(0s, 10s, Bytes(size, 0x55), starts_unit);
     finish_stream();
