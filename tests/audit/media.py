@@ -2,6 +2,7 @@
 
 import bisect
 import collections
+import io
 import itertools
 
 from record import EPOCH_DISTANCE, FEED_DATAGRAM_SIZE, SOURCE_SIZE, TS_PACKET_SIZE, compute_media_time
@@ -14,17 +15,52 @@ PlayedSegment = collections.namedtuple("PlayedSegment", "event offset start_s en
 # What lies between two played segments. Its duration is 0 if nothing is missing, and negative if media is repeated.
 # `event` is the viewer's `gap` event, or None.
 Gap = collections.namedtuple("Gap", "time duration_s changes_encoder reports event")
+SLICE_TYPES = (1, 5)  # Of H.264 NAL units.
 
 
-def select_packets(stream, pids):
-    packets = (stream[offset:offset + TS_PACKET_SIZE] for offset in range(0, len(stream), TS_PACKET_SIZE))
-    return [packet for packet in packets if int.from_bytes(packet[1:3]) & 0x1FFF in pids]
+def extract_payload(stream, pid):
+    """Returns the elementary stream of `pid`, without TS and PES headers."""
+    chunks = []
+    for offset in range(0, len(stream), TS_PACKET_SIZE):
+        packet = stream[offset:offset + TS_PACKET_SIZE]
+        if int.from_bytes(packet[1:3]) & 0x1FFF == pid and packet[3] & 0x10:
+            payload = packet[5 + packet[4] if packet[3] & 0x20 else 4:]
+            chunks.append(payload[9 + payload[8]:] if packet[1] & 0x40 else payload)
+    return b"".join(chunks)
+
+
+def split_decoder_input(content, frame_sizes):
+    """Returns the slices of the video, and the frames of the audio. A video frame's NAL units have size prefixes."""
+    reader = io.BytesIO(content)
+    video_frames, audio_frames = ([reader.read(size) for size in sizes] for sizes in frame_sizes)
+    video, units = io.BytesIO(b"".join(video_frames)), []
+    while prefix := video.read(4):
+        units.append(video.read(int.from_bytes(prefix)))
+    return [unit for unit in units if not unit or unit[0] & 0x1F in SLICE_TYPES], audio_frames
+
+
+def has_source_frames(source, offsets, content, frame_sizes):
+    """Whether the decoder got the slices in `offsets` of the source and no others, and only audio from there, in order.
+
+    An audio frame may begin in the previous segment.
+    """
+    slices, audio_frames = split_decoder_input(content, frame_sizes)
+    video = extract_payload(source[offsets.start:offsets.stop], VIDEO_PID)
+    units = [unit.rstrip(b"\0") for unit in video.split(b"\0\0\1")[1:]]
+    if [unit.rstrip(b"\0") for unit in slices] != [unit for unit in units if unit[0] & 0x1F in SLICE_TYPES]:
+        return False
+    audio, position = extract_payload(source[max(offsets.start - len(offsets), 0):offsets.stop], AUDIO_PID), 0
+    for frame in audio_frames:
+        if (position := audio.find(frame, position)) < 0:
+            return False
+        position += len(frame)
+    return True
 
 
 def restore_browser_output(record, viewer):
-    """Replaces each segment of a browser's output by the source bytes with its hash, if their tracks are identical.
+    """Replaces each segment of a browser's output by the source bytes with its hash, if the decoder got their frames.
 
-    The decoder gets only the tracks that it can play. A segment that differs in any of their bytes fails `integrity`.
+    Any other segment fails `integrity`.
     """
     chunks, input_offset, next_offset = [], 0, 0
     for event in viewer.get_events("played"):
@@ -33,8 +69,7 @@ def restore_browser_output(record, viewer):
         if (offset := record.find_source_offset(event | {"ingest_time": event["time"] - viewer.live_delay_s},
                                                 next_offset)) is not None:
             next_offset = offset + event["size_bytes"]
-            pids = (VIDEO_PID, AUDIO_PID) if event["has_audio"] else (VIDEO_PID,)
-            if select_packets(record.source[offset:next_offset], pids) == select_packets(content, pids):
+            if has_source_frames(record.source, range(offset, next_offset), content, event["frame_sizes"]):
                 content = record.source[offset:next_offset]
         chunks.append(content)
     viewer.output = b"".join(chunks)
