@@ -39,16 +39,24 @@ def split_decoder_input(content, frame_sizes):
     return [unit for unit in units if not unit or unit[0] & 0x1F in SLICE_TYPES], audio_frames
 
 
-def has_source_frames(source, offsets, content, frame_sizes):
-    """Whether the decoder got the slices in `offsets` of the source and no others, and only audio from there, in order.
+def list_slices(stream):
+    units = [unit.rstrip(b"\0") for unit in extract_payload(stream, VIDEO_PID).split(b"\0\0\1")[1:]]
+    return [unit for unit in units if unit[0] & 0x1F in SLICE_TYPES]
 
-    An audio frame may begin in the previous segment.
+
+def match_slices(expected_slices, slices):
+    """Returns the slices that the decoder has yet to get, or None unless it got all others in order.
+
+    Only the next PES packet ends a picture, so a segment's last one may follow with the next segment.
     """
-    slices, audio_frames = split_decoder_input(content, frame_sizes)
-    video = extract_payload(source[offsets.start:offsets.stop], VIDEO_PID)
-    units = [unit.rstrip(b"\0") for unit in video.split(b"\0\0\1")[1:]]
-    if [unit.rstrip(b"\0") for unit in slices] != [unit for unit in units if unit[0] & 0x1F in SLICE_TYPES]:
-        return False
+    rest = expected_slices[len(slices):]
+    picture_count = sum(unit[1] >> 7 for unit in rest)  # The bit is set if first_mb_in_slice is 0.
+    is_prefix = [unit.rstrip(b"\0") for unit in slices] == expected_slices[:len(slices)]
+    return rest if is_prefix and picture_count <= 1 else None
+
+
+def has_source_audio(source, offsets, audio_frames):
+    """Whether the frames are from `offsets` of the source, in order. The first may begin in the previous segment."""
     audio, position = extract_payload(source[max(offsets.start - len(offsets), 0):offsets.stop], AUDIO_PID), 0
     for frame in audio_frames:
         if (position := audio.find(frame, position)) < 0:
@@ -62,14 +70,26 @@ def restore_browser_output(record, viewer):
 
     Any other segment fails `integrity`.
     """
-    chunks, input_offset, next_offset = [], 0, 0
+    chunks, input_offset, next_offset, held_slices = [], 0, 0, []
+    gap_segments = {event["segment"] for event in viewer.get_events("gap")}
     for event in viewer.get_events("played"):
         content = viewer.decoder_input[input_offset:input_offset + event["decoder_input_size"]]
         input_offset += len(content)
         if (offset := record.find_source_offset(event | {"ingest_time": event["time"] - viewer.live_delay_s},
                                                 next_offset)) is not None:
+            slices, audio_frames = split_decoder_input(content, event["frame_sizes"])
+            if not chunks:  # Preroll may precede the first played segment.
+                held_slices = list_slices(record.source[max(offset - event["size_bytes"], 0):offset])[-1:]
+            elif offset != next_offset:
+                held_slices = []
             next_offset = offset + event["size_bytes"]
-            if has_source_frames(record.source, range(offset, next_offset), content, event["frame_sizes"]):
+            own_slices = list_slices(record.source[offset:next_offset])
+            rest = match_slices((held_slices or []) + own_slices, slices)
+            # At a start or a reported gap, the page gets the held picture apart from these frames, or not at all.
+            if rest is None and (not chunks or event["segment"] in gap_segments):
+                rest = match_slices(own_slices, slices)
+            held_slices = rest
+            if rest is not None and has_source_audio(record.source, range(offset, next_offset), audio_frames):
                 content = record.source[offset:next_offset]
         chunks.append(content)
     viewer.output = b"".join(chunks)
