@@ -4,6 +4,8 @@ import json
 import os
 import signal
 
+import pytest
+
 from browser_site import start_seeders_behind_link
 from processes import BRAIDCAST, allocate_address, fetch_metrics, run_braidcast, wait_until
 from test_page_transports import wait_for_transport
@@ -76,26 +78,33 @@ def test_report_equals_the_viewers_records_despite_killed_seeders_and_a_rotation
     assert "127.0.0.1" not in text and "braidcast-viewer" not in text and (tmp_path / "sessions2").stat().st_size > 0
 
 
-def test_blocked_and_full_disks_delay_no_media(deployment, tmp_path, long_sample_path):
+@pytest.mark.parametrize("disk_state", ["blocked", "full"])
+def test_blocked_and_full_disks_delay_no_media(deployment, tmp_path, long_sample_path, disk_state):
+    """A viewer reports to one seeder of its choice, so all seeders have the same disk."""
     os.mkfifo(tmp_path / "blocked")
     with open(tmp_path / "blocked", "r+b", buffering=0) as pipe:
         pipe.write(bytes(fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))
-        addresses = {path: allocate_address() for path in [tmp_path / "blocked", "/dev/full"]}
-        for path, address in addresses.items():
-            deployment.start_seeder("--session-log", path, "--metrics", address)
-            deployment.start_seeder("--session-log", path)
+        addresses = [allocate_address() for _ in range(4)]
+        for address in addresses:
+            deployment.start_seeder("--session-log", "/dev/full" if disk_state == "full" else tmp_path / "blocked",
+                                    "--metrics", address)
+
+        def count_records(kind):
+            metric = f"braidcast_seeder_session_log_{kind}_records_total"
+            return sum(fetch_metrics(address)[metric] for address in addresses)
+
         deployment.start_publisher(long_sample_path).wait_for_events("published", 3)
         load = start_load(deployment, "load.json")
         deployment.seeders[0].wait_for_events("stored", 8)
         report = finish_load(load)
         assert report["passed"] and report["viewer_segments"] > 5 * VIEWER_COUNT and report["skipped_segments"] == 0
-        blocked_address, full_address = addresses.values()
-        written_metric = "braidcast_seeder_session_log_written_records_total"
-        assert fetch_metrics(full_address)["braidcast_seeder_session_log_dropped_records_total"] > 0
-        assert deployment.seeders[2].read_log().count("No space left on device") == 1
-        assert fetch_metrics(blocked_address)[written_metric] == 0
-        os.set_blocking(pipe.fileno(), False)
-        wait_until(lambda: (pipe.read(1 << 16), fetch_metrics(blocked_address)[written_metric])[1], "queued records")
+        assert count_records("written") == 0
+        if disk_state == "full":
+            wait_until(lambda: count_records("dropped"), "dropped records")
+            assert max(seeder.read_log().count("No space left on device") for seeder in deployment.seeders) == 1
+        else:
+            os.set_blocking(pipe.fileno(), False)
+            wait_until(lambda: (pipe.read(1 << 16), count_records("written"))[1], "queued records")
 
 
 def test_report_never_overwrites_a_log_or_repeats_a_token(deployment, tmp_path):
