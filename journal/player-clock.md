@@ -38,7 +38,7 @@ With ManagedMediaSource in 2.50, each of these showed in the first runs.
 | observation | change |
 | --- | --- |
 | Each change of the rate stalls for about 150 ms, so a controller with two steps oscillated. | One rate per correction. The tolerance doubles if the error returns within a second. |
-| A seek before the first append deadlocked in GStreamer, in 3 of 4 runs in a row. | The element seeks after the first append, except before a lead-in. |
+| A seek before the first append deadlocked in GStreamer, in 3 of 4 runs in a row. | In WebKit the element seeks after the first append, except before a lead-in. In Chromium that replayed media from the keyframe after a restart, in 10 of 10 runs. |
 | A seek to the live position ended at the end of the buffer, and stalled. | Such a seek is repeated with a new MediaSource. Checking only at `seeked` missed 1 of 3; checking for a second passed 5 of 5. |
 
 Wrong guess: that audio which starts after the video's keyframe caused the last one. Audio is still written from the keyframe, which changed nothing visible.

@@ -32,7 +32,8 @@ export class MediaWriter {
   #audioReader = null;
   /** @type {number | null} */
   #pendingPosition = null; // The element gets it once its buffers have no other media.
-  // The element seeks after the first append, since WebKitGTK can deadlock otherwise. But it would then show a lead-in.
+  // In WebKit the element seeks after the first append, since WebKitGTK can deadlock otherwise. But it would then show a
+  // lead-in, and Chromium would play from the keyframe until the seek.
   #hasLeadIn = false;
   #hasAppended = false; // Since the latest seek.
   #isClearing = false;
@@ -154,7 +155,8 @@ export class MediaWriter {
   #applyPendingPosition() {
     const timeline = this.#timeline;
     if (this.#source.readyState === 'open') this.#source.setLiveSeekableRange(timeline.start, Math.max(timeline.start, timeline.end, this.position));
-    const canSeek = this.#video.readyState >= HTMLMediaElement.HAVE_METADATA && (this.#hasLeadIn || (this.#isIdle && this.#hasAppended));
+    const canSeek = this.#video.readyState >= HTMLMediaElement.HAVE_METADATA &&
+      (this.#hasLeadIn || !window.ManagedMediaSource || (this.#isIdle && this.#hasAppended));
     if (this.#pendingPosition !== null && canSeek) {
       this.#video.currentTime = this.requestedPosition = this.#pendingPosition;
       this.requestTime = performance.now() / 1000;
