@@ -121,6 +121,7 @@ A review found that a message which the kernel refuses may still take a `MSG_ZER
 
 A model that wrote none of it read the server's side of src/webtransport at 87e771b3 against RFC 9000 and RFC 9001. It did not read the client, the certificates or the
 `MSG_ZEROCOPY` arena. It found no access out of bounds, no reuse of a nonce, no unbounded memory, and no way to exceed the amplification limit.
+None of the inputs below was run, so their effects are derived from the code, not measured.
 
 ### Defects
 

@@ -225,7 +225,7 @@ Besides the continuity tests that are laxer above, three fault tests remain weak
 | browser/.clang-tidy disables `bugprone-exception-escape` and `bugprone-dynamic-static-initializers`. | Laxer than 0.3.0 for the three sources in browser/, whose build has neither unwinding nor threads. The shared sources keep both checks. |
 | Two errors of the testbed no longer escape the text that they quote. | As strict: the test of trace errors keeps its cases, and gains one of invalid UTF-8. |
 
-## Changes from 22082649 to 87e771b3
+## Changes from 22082649 to 2832dd04
 
 A model that wrote none of them read every change to an existing file in tests/sim, tests/audit, tests/e2e, tests/fuzz and src/testbed/check, and the later
 edits of the tests that are new in this range. Of the unit tests it read only those of continuity. Counts are simulated. No existing scenario file changed.
@@ -244,7 +244,8 @@ All that are not listed are as strict or stricter.
 | `OmissionOfAClipThatIsSentAgainWithinTheLagOfACopyIsReported` permits 23.8 s without a common flow, not 11.8. | The proof starts the successor at 11 s. The tested one starts at 10 s, and sees a second of silence that the proof's history lacks. |
 | The feeds of `NodeNetwork` got timestamps, so that its takeovers stay exact. | No test has the former input, unique bytes without timestamps, with those assertions. |
 | `FirstStreamReachesEverySeederLongAfterTheBootstrapPeerHasFailed` replaces an expected failure. | It adds 60 seeders and checks each, but publishes at least a minute after the kill. The former test published at once, and no test does now. |
-| `test_hls_fallback_seeks_backward_in_open_gops` is no longer an expected failure, and permits an error of the element for a seek within its buffer. | That error was the bug. Recovery within 2 s is now required, and docs/browser.md states the limit, but it has no expected failure and is no known issue. |
+| The audit compares a browser's frames in the worker's message, not its TS packets at the decoder's input (146a4040, 65e11c50). | The page no longer has TS packets, and every video slice must still match in order, apart from one held picture. But audio need only be a subsequence, so omitted frames pass, as do repeats from the previous segment. Timestamps, parameter sets and the page's own handling are not compared, and no new mutation tests the comparison. |
+| `test_hls_fallback_seeks_backward_in_open_gops` is no longer an expected failure, and permits an error of the element for a seek within its buffer. | That error was the bug. Recovery within 2 s is now required, and docs/browser.md states the limit, but it has no expected failure. |
 
 ### Laxer with a proof or a valid reason
 
@@ -267,6 +268,7 @@ All that are not listed are as strict or stricter.
 | The checker requires an exact takeover wherever the lag is known, and no longer excuses a repeat by whole iterations. The audit's `late_copy_of_loop` permits one segment instead of 15 s. | Stricter. |
 | Two tests of a viewer's pause require fewer skips, and test_lab.py counts 6 `viewer_down` instead of 8. | As strict: segments are released earlier. The lower bounds only show that the fault had an effect. |
 | The blocked page blocks for 7 s instead of 4, and other page tests observe pictures and the rate of audio instead of hls.js. | As strict: the page holds 3 s more. The two burst tests would also pass if no picture were recorded. |
+| `test_blocked_and_full_disks_delay_no_media` gives all four seeders one kind of disk, in two cases (87b07f10). | As strict: the test was wrong, because no viewer had to report to the seeder that it examined. Now every record meets the fault, and the limits are the same. |
 | test_takeover.py requires each segment within 200 ms of the first one's schedule, instead of intervals under 1.2 s. | As strict: that is the stall which it describes, and it now also finds a drift. An interval can be longer only after an early release. |
 | test_handshake_limiter.py and datagram_writer_test.html moved to tests/browser. | As strict: the same cases and limits, in Node.js instead of Chromium. |
 | test_package.py, test_token_issuers.py, test_monitoring.py and check_package_upgrade.py | They only gained cases. |
