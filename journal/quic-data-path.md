@@ -127,9 +127,9 @@ None of the inputs below was run, so their effects are derived from the code, no
 
 | where | input | effect | state |
 | --- | --- | --- | --- |
-| reliable_frames.cpp:44, quic_frames.cpp:133 | No token. The client elicits 1,500 packets, and leaves 60 `NEW_CONNECTION_ID` frames unacknowledged by retiring IDs. It then repeats an ACK of 730 ranges, all below each frame's latest transmission and above its two earlier ones. A `max_ack_delay` of 16 s postpones the probe timeout. | Each packet causes 120 searches of all ranges. | Open. e671a957 covers only transmissions that are unused. A limit on the ranges that are read would cover all. |
-| webtransport_server.cpp:177, quic_connection.cpp:221 | A valid token, and any number of 38-byte packets with a `PATH_CHALLENGE`. | Each gets 1,200 bytes as `kAuthenticated`, which no grant limits and media waits for. About 5% of a thread's upload cap as input uses all of it. Without a token, the session becomes `kExcess` after 8 kB. | Open. |
-| packet_keys.cpp:143, quic_connection.cpp:98 | No token. Each packet has the next key phase. | Each derives two keys and allocates twice. RFC 9001, Section 6.2 lets a server refuse an update before it has acknowledged the previous one. | Open, and minor. |
+| reliable_frames.cpp:44, quic_frames.cpp:133 | No token. The client elicits 1,500 packets, and leaves 60 `NEW_CONNECTION_ID` frames unacknowledged by retiring IDs. It then repeats an ACK of 730 ranges, all below each frame's latest transmission and above its two earlier ones. A `max_ack_delay` of 16 s postpones the probe timeout. | Each packet causes 120 searches of all ranges. | Fixed. The newest 32 ranges are decoded once and bisected. A packet of 290 ACK frames had the same effect, so only the first counts. |
+| webtransport_server.cpp:177, quic_connection.cpp:221 | A valid token, and any number of 38-byte packets with a `PATH_CHALLENGE`. | Each gets 1,200 bytes as `kAuthenticated`, which no grant limits and media waits for. About 5% of a thread's upload cap as input uses all of it. Without a token, the session becomes `kExcess` after 8 kB. | Fixed, by a rate limit on all padded packets. Alternating between two addresses elicited them too, which the review had missed. |
+| packet_keys.cpp:143, quic_connection.cpp:98 | No token. Each packet has the next key phase. | Each derives two keys and allocates twice. RFC 9001, Section 6.2 lets a server refuse an update before it has acknowledged the previous one. | Fixed, by 100 ms between updates. The RFC's rule would not do: a `STREAM` frame elicits that acknowledgement at once. |
 | packet_keys.cpp:161, http3_framing.cpp:48 | A valid token, and 2^31 packets whose numbers each rise by 2^31. | The number reached 2^62, and its acknowledgement shifted by over 63 bits, in a loop that may not end. | Fixed in e671a957. |
 
 Four departures from the RFCs harm only the client that causes them:

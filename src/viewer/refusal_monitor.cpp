@@ -18,10 +18,6 @@ bool recognizes_token(Refusal::Reason reason) {
   return reason == kExpiredToken || reason == kRevokedToken || reason == kViewerLimit || reason == kStreamNotInToken;
 }
 
-std::string format_refusal(const Endpoint& source, const Refusal& refusal) {
-  return fmt::format("seeder {} refused this viewer: {}", format_endpoint(source), describe_refusal(refusal));
-}
-
 }  // namespace
 
 std::string describe_refusal(const Refusal& refusal) {
@@ -43,6 +39,10 @@ std::string describe_refusal(const Refusal& refusal) {
     default:
       return "wrong token: it was not issued with the key of that seeder's publisher, but with another key";
   }
+}
+
+std::string RefusalMonitor::format_refusal(const Endpoint& source, const Refusal& refusal) const {
+  return fmt::format("seeder {} refused this viewer: {}", format_address_(source), describe_refusal(refusal));
 }
 
 void RefusalMonitor::add_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) {

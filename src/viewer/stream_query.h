@@ -9,10 +9,11 @@ namespace braidcast {
 class StreamQuery {
  public:
   // `entropy` must be fresh, so that no other Handshaker accepts the replies.
-  StreamQuery(const Credential& credential, const Secret& entropy, std::size_t bootstrap_count, NodeOutput& output)
+  StreamQuery(const Credential& credential, const Secret& entropy, std::size_t bootstrap_count, NodeOutput& output,
+              AddressFormatter format_address = format_endpoint)
       : claims_(credential.claims),
         handshaker_(credential, entropy, output),
-        refusals_(credential.claims, bootstrap_count) {}
+        refusals_(credential.claims, bootstrap_count, std::move(format_address)) {}
 
   // Handles StreamList and Refusal.
   void receive_datagram(TimePoint now, const Datagram& datagram);

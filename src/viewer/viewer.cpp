@@ -34,7 +34,8 @@ Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
       refusals_(config.token.credential.claims,
                 config.bootstrap_addresses.empty()
                     ? std::max(config.bootstrap_seeders.size(), config.websocket_urls.size())
-                    : config.bootstrap_addresses.size()),
+                    : config.bootstrap_addresses.size(),
+                std::bind_front(&Viewer::format_address, this)),
       stream_verifier_(config.token, config.signature_cache),
       fetcher_({make_credential(config, config.token), stream_verifier_.get_verifier(), config.entropy, config.policy},
                output, *this),
@@ -92,7 +93,8 @@ std::unique_ptr<StreamQuery> Viewer::make_query(const ViewerToken& token) {
   query_entropy_ = derive_secret(query_entropy_, "stream query");
   Credential credential = make_credential(config_, token);
   credential.stream = kDefaultStream;
-  return std::make_unique<StreamQuery>(credential, query_entropy_, refusals_.get_bootstrap_count(), output_);
+  return std::make_unique<StreamQuery>(credential, query_entropy_, refusals_.get_bootstrap_count(), output_,
+                                       std::bind_front(&Viewer::format_address, this));
 }
 
 void Viewer::process_queries(TimePoint now) {
@@ -119,7 +121,8 @@ void Viewer::finish_renewal(TimePoint now, std::string error) {
     fetcher_.renew_token(now, make_credential(config_, config_.token));
     fetcher_.get_quality_meter().begin_period();
     selector_.get_pool().invalidate_offers();
-    refusals_ = RefusalMonitor(config_.token.credential.claims, refusals_.get_bootstrap_count());
+    refusals_ = RefusalMonitor(config_.token.credential.claims, refusals_.get_bootstrap_count(),
+                               std::bind_front(&Viewer::format_address, this));
   }
   output_.emit_event(TokenRenewalEvent{std::move(error)});
 }

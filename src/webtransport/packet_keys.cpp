@@ -114,7 +114,8 @@ PacketDecryptor::PacketDecryptor(const Secret& secret)
     : header_key_(expand_label<AesBlock>(secret, "quic hp")), key_(secret) {}
 
 std::optional<DecryptedPacket> PacketDecryptor::decrypt_packet(ByteView packet, std::size_t number_offset,
-                                                               std::int64_t largest_number, std::uint8_t* buffer) {
+                                                               std::int64_t largest_number, std::uint8_t* buffer,
+                                                               bool allows_key_update) {
   AesBlock mask;
   if (packet.size() < number_offset + kSampleOffset + mask.size()) return std::nullopt;
   std::memcpy(&mask, &packet[number_offset + kSampleOffset], sizeof mask);
@@ -139,7 +140,7 @@ std::optional<DecryptedPacket> PacketDecryptor::decrypt_packet(ByteView packet, 
     return std::nullopt;
   }
   if (key == next_key_.get()) {
-    if (number <= largest_number) return std::nullopt;  // RFC 9001, Section 6.4.
+    if (!allows_key_update || number <= largest_number) return std::nullopt;  // RFC 9001, Section 6.4.
     previous_key_ = std::make_unique<PayloadKey>(std::exchange(key_, std::move(*next_key_)));
     enable_key_updates();
     first_key_number_ = number;

@@ -82,9 +82,10 @@ class PacketDecryptor {
   explicit PacketDecryptor(const Secret& secret);
 
   // Returns std::nullopt unless `packet` is authentic, and follows the peer's key update. `largest_number` is that of
-  // the authentic packets so far, or -1. The result refers to `buffer`, which has space for `packet`.
+  // the authentic packets so far, or -1. The result refers to `buffer`, which has space for `packet`. Without
+  // `allows_key_update`, a packet with the next key is rejected too.
   std::optional<DecryptedPacket> decrypt_packet(ByteView packet, std::size_t number_offset, std::int64_t largest_number,
-                                                std::uint8_t* buffer);
+                                                std::uint8_t* buffer, bool allows_key_update = true);
   // Derives the next key ahead of its use, so that the time of a failed decryption does not reveal the key phase.
   // Required before the first short header.
   void enable_key_updates();

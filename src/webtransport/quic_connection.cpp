@@ -16,6 +16,9 @@ constexpr std::size_t kMaxAnsweredChallengeCount = 4;  // Of one packet.
 constexpr std::size_t kMaxReliableFrameCount = 64;
 // The event loop may run a timer this late, and kMaxAckDelay includes that.
 constexpr Duration kTimerGranularity = 5ms;
+// An update derives two keys. RFC 9001, Section 6.5 asks for three probe timeouts between updates, but a client
+// controls that duration. It repeats a packet that came too early.
+constexpr Duration kMinKeyUpdateInterval = 100ms;
 
 }  // namespace
 
@@ -91,12 +94,14 @@ void QuicConnection::receive_protected_packet(TimePoint now, const Endpoint& sou
   PacketDecryptor& decryptor = *space->decryptor;
   const std::int64_t largest_number = space->received_packets.get_largest_number();
   const std::uint64_t update_count = decryptor.get_update_count();
-  const auto decrypted = decryptor.decrypt_packet(bytes, number_offset, largest_number, buffer.data());
+  const auto decrypted =
+      decryptor.decrypt_packet(bytes, number_offset, largest_number, buffer.data(), now >= next_key_time_);
   if (decryptor.exceeds_integrity_limit()) return send_close(now, QuicError::kAeadLimitReached);
   if (!decrypted || !space->received_packets.add_number(now, decrypted->number)) return;
   if (decryptor.get_update_count() != update_count) {  // RFC 9001, Sections 6.2 and 6.5.
     if (space->encryptor->get_update_count() == update_count) space->encryptor->update_key();
     previous_key_deadline_ = now + 3 * get_probe_timeout();
+    next_key_time_ = now + kMinKeyUpdateInterval;
   }
   if (level == EncryptionLevel::kHandshake) {  // RFC 9000, Section 8.1, and RFC 9001, Section 4.9.1.
     path_.remove_amplification_limit();
@@ -166,6 +171,8 @@ QuicError QuicConnection::receive_frame(ReceivedPacket& packet, const QuicFrame&
 QuicError QuicConnection::receive_ack(ReceivedPacket& packet, const AckFrame& frame) {
   PacketSpace& space = packet.space;
   if (frame.largest_number >= space.encryptor->get_next_number()) return QuicError::kProtocolViolation;
+  // Each frame costs a pass over the reliable frames, and clients send one in a packet.
+  if (std::exchange(packet.has_ack, true)) return QuicError::kNone;
   space.largest_acknowledged_number = std::max(space.largest_acknowledged_number, frame.largest_number);
   if (const std::optional<Duration> rtt = space.reliable_frames.receive_ack(packet.time, frame)) {
     const std::uint64_t max_encoded_delay = peer_.max_ack_delay / 1us >> peer_.ack_delay_exponent;

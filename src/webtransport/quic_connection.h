@@ -53,6 +53,7 @@ class QuicConnection {
     PacketSpace& space;
     QuicConnectionId destination_id;
     bool is_probing = true;  // RFC 9000, Section 9.1.
+    bool has_ack = false;
     absl::InlinedVector<ByteView, 4> datagrams;
     absl::InlinedVector<ByteView, 4> challenges;
   };
@@ -82,7 +83,7 @@ class QuicConnection {
                     bool has_datagrams);
   // Sends one UDP payload of the ACK frames that are due and the unsent reliable frames. Returns whether there was any.
   bool send_frames(TimePoint now);
-  // Pads `frames` to the minimum MTU, if `max_size` allows that.
+  // Pads `frames` to the minimum MTU, if `max_size` allows that. Padded packets above a rate limit are lost.
   void send_path_frames(TimePoint now, const Endpoint& destination, ByteView peer_id, Bytes frames,
                         std::size_t max_size);
   void request_ack_frequency();
@@ -94,7 +95,8 @@ class QuicConnection {
   std::unique_ptr<Handshake> handshake_;
   TimePoint idle_start_time_;
   TimePoint previous_key_deadline_ = kNever;
-  QuicConnectionId current_local_id_{};  // To which the peer sends on the current path.
+  TimePoint next_key_time_ = kDistantPast;  // From then on, the peer may update its key again.
+  QuicConnectionId current_local_id_{};     // To which the peer sends on the current path.
   bool is_closed_ = false;
   bool needs_flush_ = false;
   bool is_stream_blocked_ = false;
@@ -107,6 +109,7 @@ class QuicConnection {
   PeerConnectionIds peer_ids_;
   LocalConnectionIds local_ids_;
   QuicStreams streams_{application_.reliable_frames};
+  TimePoint padding_time_ = kDistantPast;  // When the padded packets so far would have left at their mean rate.
 };
 
 }  // namespace braidcast

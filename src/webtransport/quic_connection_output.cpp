@@ -19,6 +19,9 @@ constexpr std::uint8_t kHandshakePacketType = 0xE0;
 // A server needs acknowledgements only for key updates and its rare reliable frames.
 constexpr std::uint64_t kRequestedAckThreshold = 200;
 constexpr Duration kRequestedAckDelay = 1s;
+// A short packet can elicit a padded one, which no grant covers and media waits for. A migration needs three.
+constexpr Duration kPaddedPacketInterval = 250ms;
+constexpr int kMaxPaddedBurstCount = 8;
 
 std::uint8_t* write_bytes(std::uint8_t* output, ByteView bytes) {
   return std::copy_n(bytes.data(), bytes.size(), output);  // With GCC 12, std::ranges::copy moves single bytes.
@@ -115,7 +118,11 @@ void QuicConnection::send_path_frames(TimePoint now, const Endpoint& destination
                                       std::size_t max_size) {
   const std::size_t overhead = get_packet_overhead(EncryptionLevel::kApplication, peer_id);
   if (overhead + frames.size() > max_size || !reserve_key_uses(now, 1)) return;
-  if (max_size >= kMinInitialDatagramSize) frames.resize(kMinInitialDatagramSize - overhead, QuicFrameType::kPadding);
+  if (max_size >= kMinInitialDatagramSize) {
+    if (padding_time_ >= now + kMaxPaddedBurstCount * kPaddedPacketInterval) return;
+    padding_time_ = std::max(padding_time_, now) + kPaddedPacketInterval;
+    frames.resize(kMinInitialDatagramSize - overhead, QuicFrameType::kPadding);
+  }
   std::uint8_t* const buffer = observer_.get_send_buffer();
   const std::size_t size = write_packet(EncryptionLevel::kApplication, peer_id, frames, buffer);
   send_packets(now, destination, {buffer, size}, size, false);

@@ -1,5 +1,8 @@
 #include "webtransport/quic_frames.h"
 
+#include <algorithm>
+#include <functional>
+
 namespace braidcast {
 namespace {
 
@@ -130,15 +133,20 @@ class FrameReader {
 
 }  // namespace
 
-bool AckFrame::has_number(std::int64_t number) const {
-  ByteView input = ranges;
-  for (std::int64_t last = largest_number; number <= last;) {
+AckRanges::AckRanges(const AckFrame& frame) {
+  ByteView input = frame.ranges;
+  for (std::int64_t last = frame.largest_number; count_ < kMaxCount;) {
     const std::int64_t first = last - static_cast<std::int64_t>(*take_quic_integer(input));
-    if (number >= first) return true;
+    ranges_[count_++] = {first, last};
     if (input.empty()) break;
     last = first - static_cast<std::int64_t>(*take_quic_integer(input)) - 2;
   }
-  return false;
+}
+
+bool AckRanges::has_number(std::int64_t number) const {
+  const std::span ranges = std::span(ranges_).first(count_);
+  const auto range = std::ranges::lower_bound(ranges, number, std::greater{}, &Range::first);
+  return range != ranges.end() && number <= range->last;
 }
 
 [[gnu::flatten]] std::optional<QuicFrame> take_quic_frame(ByteView& input) {

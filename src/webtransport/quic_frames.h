@@ -71,8 +71,24 @@ struct AckFrame {
   std::int64_t largest_number = 0;
   std::uint64_t encoded_delay = 0;
   ByteView ranges;  // The first range, then the gaps and ranges, all validated.
+};
 
+// The newest ranges of an ACK frame, decoded once. What only an older range acknowledges is sent again.
+class AckRanges {
+ public:
+  static constexpr std::size_t kMaxCount = 32;
+
+  explicit AckRanges(const AckFrame& frame);
   [[nodiscard]] bool has_number(std::int64_t number) const;
+
+ private:
+  struct Range {
+    std::int64_t first;
+    std::int64_t last;
+  };
+
+  std::size_t count_ = 0;
+  std::array<Range, kMaxCount> ranges_;  // Descending.
 };
 
 struct CryptoFrame {

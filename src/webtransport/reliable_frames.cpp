@@ -38,10 +38,10 @@ bool ReliableFrames::append_frames(TimePoint now, std::int64_t number, std::size
 std::optional<Duration> ReliableFrames::receive_ack(TimePoint now, const AckFrame& ack) {
   std::optional<Duration> rtt;
   if (entries_.empty()) return rtt;
+  const AckRanges ranges(ack);
   const auto is_acknowledged = [&](const Transmission& transmission) {
     if (transmission.number == ack.largest_number) rtt = now - transmission.time;
-    // An unused transmission lies below every range, so its search would visit them all.
-    return transmission.number >= 0 && ack.has_number(transmission.number);
+    return ranges.has_number(transmission.number);
   };
   const auto is_delivered = [&](const Entry& entry) {
     return std::ranges::any_of(entry.transmissions, is_acknowledged);

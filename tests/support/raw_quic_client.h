@@ -32,6 +32,8 @@ class RawQuicClient : public TunnelOutput, public TransportBudget {
                                        [](gnutls_session_t, const char* label, const gnutls_datum_t* secret) {
                                          if (std::string_view(label) == "SERVER_TRAFFIC_SECRET_0")
                                            std::copy_n(secret->data, secret->size, keys.server_secret.begin());
+                                         if (std::string_view(label) == "CLIENT_TRAFFIC_SECRET_0")
+                                           std::copy_n(secret->data, secret->size, keys.client_secret.begin());
                                          return 0;
                                        });
     exchange_packets();
@@ -77,6 +79,9 @@ class RawQuicClient : public TunnelOutput, public TransportBudget {
     server.process_timeouts(now);
   }
 
+  [[nodiscard]] static const Secret& get_server_secret() { return keys.server_secret; }
+  [[nodiscard]] static const Secret& get_client_secret() { return keys.client_secret; }
+
   TimePoint now{};
   WebTransportServer server{{.pool_secret = {1}, .read_unix_time = [] { return 1'800'000'000s; }}, *this, *this};
   ngtcp2_conn* client = nullptr;
@@ -91,6 +96,7 @@ class RawQuicClient : public TunnelOutput, public TransportBudget {
     ngtcp2_crypto_cipher_ctx header_key;
     Bytes nonce;
     Secret server_secret;
+    Secret client_secret;
     bool needs_header_key;  // The same callback also unmasks received packets.
   };
   static inline Keys keys;

@@ -1,6 +1,9 @@
 #include "viewer/refusal_monitor.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include "support/control_output.h"
+#include "viewer/viewer.h"
 
 namespace braidcast {
 namespace {
@@ -32,6 +35,31 @@ TEST(RefusalMonitorTest, ViewerWaitsForAStreamThatHasNotStarted) {
 TEST(RefusalMonitorTest, AcceptedTokenExpiresOnTheWordOfTwoSeeders) {
   EXPECT_EQ(count_required_refusals(kExpiredToken, kDistantPast), 1);
   EXPECT_EQ(count_required_refusals(kExpiredToken, TimePoint{}), 2);
+}
+
+// Refuses each Hello.
+class RefusingOutput : public ControlOutput {
+ public:
+  void send_burst(const Burst& burst) override {
+    const std::optional<Hello> hello = decode_message<Hello>(burst.message);
+    if (!hello) return;
+    MessageBuffer buffer;
+    const ByteView refusal = encode_message(make_refusal(burst.message, *hello, kWrongRole), buffer);
+    replies.emplace_back(burst.destination, Bytes(refusal.begin(), refusal.end()));
+  }
+
+  std::vector<std::pair<Endpoint, Bytes>> replies;
+};
+
+TEST(RefusalMonitorTest, ViewerNamesAWebSocketSeederByItsUrl) {
+  RefusingOutput output;
+  Viewer viewer({.websocket_urls = {{"seeder.example", 443}}, .transport = Transport::kWebSocket}, output);
+  for (TimePoint now{10s}; now < TimePoint{13s}; now += 10ms) {
+    viewer.process_timeouts(now);
+    for (const auto& [source, reply] : std::exchange(output.replies, {})) viewer.receive_datagram(now, {source, reply});
+  }
+  EXPECT_THAT(output.get_events<FinishedEvent>().at(0).error,
+              testing::HasSubstr("seeder wss://seeder.example:443 refused this viewer"));
 }
 
 }  // namespace

@@ -109,6 +109,30 @@ TEST_F(QuicMigrationTest, NeitherAProbeNorAReorderedPacketChangesThePath) {
   EXPECT_EQ(find_current_address(), kOldAddress);
 }
 
+TEST_F(QuicMigrationTest, PaddedRepliesHaveARateLimit) {
+  const Bytes challenge = encode_quic_frame({QuicFrameType::kPathChallenge}, ByteArray<8>{});
+  for (int count = 0; count < 1000; ++count, now += 1ms) send_frames(challenge);
+  // Each departure from the validated address elicits a challenge there.
+  for (int count = 0; count < 1000; ++count, now += 1ms) send_frames(kPing, 1, count % 2 ? kOldAddress : kNewAddress);
+  EXPECT_LE(list_frames<PathFrame>(kOldAddress).size(), 16U);
+  advance_time(250ms);
+  replies.clear();
+  send_frames(challenge);
+  EXPECT_GE(get_reply_size(kOldAddress), kMinInitialDatagramSize);
+}
+
+TEST_F(QuicMigrationTest, OnlyTheFirstAckOfAPacketDeliversFrames) {
+  send_frames(encode_quic_frame({QuicFrameType::kRetireConnectionId, 1}));
+  ByteArray<kMinInitialDatagramSize> buffer;
+  PacketDecryptor decryptor(get_server_secret());
+  const std::uint64_t number =
+      decryptor.decrypt_packet(replies.back().packet, 1 + sizeof(QuicConnectionId), 0, buffer.data()).value().number;
+  const Bytes ack = encode_quic_frame({QuicFrameType::kAck, number, 0, 0, 0});
+  send_frames(encode_quic_frame({QuicFrameType::kAck, 0, 0, 0, 0}, ack));
+  advance_time(200ms);
+  EXPECT_GT(list_frames<NewConnectionIdFrame>(kOldAddress).size(), 1U);
+}
+
 TEST_F(QuicMigrationTest, RetiresThePeersIdsOnRequestAndLimitsTheirCount) {
   for (std::uint8_t sequence = 2; sequence < 5; ++sequence) {
     send_new_id(sequence, sequence);
@@ -146,6 +170,31 @@ TEST_F(QuicMigrationTest, FollowsTheKeyUpdatesOfThePeer) {
     exchange_packets();
   }
   EXPECT_EQ(server.get_session_count(), 1U);
+}
+
+TEST_F(QuicMigrationTest, DiscardsAKeyUpdateThatFollowsAnotherTooSoon) {
+  send_frames(kPing);
+  const std::int64_t first_number = 2000;  // Above those of send_frames.
+  PacketEncryptor encryptor(get_client_secret());
+  Bytes header{kMinQuicShortHeaderByte};
+  std::copy_n(ngtcp2_conn_get_dcid(client)->data, sizeof(QuicConnectionId), std::back_inserter(header));
+  ByteArray<kPacketOverhead + kPing.size()> packet;
+  const auto encrypt_ping = [&] {
+    encryptor.encrypt_packets(header, std::array{PacketPayload{kPing, 4}}, 0, packet.data());
+  };
+  const auto exchange_ping = [&] {
+    encrypt_ping();
+    server.receive_packet(now, {kOldAddress, packet});
+    advance_time(40ms);
+    return list_frames<AckFrame>(kOldAddress).back().largest_number;
+  };
+  while (encryptor.get_next_number() < first_number) encrypt_ping();
+  encryptor.update_key();
+  EXPECT_EQ(exchange_ping(), first_number);
+  encryptor.update_key();
+  EXPECT_EQ(exchange_ping(), first_number);
+  advance_time(20ms);
+  EXPECT_EQ(exchange_ping(), first_number + 2);
 }
 
 }  // namespace

@@ -29,7 +29,8 @@ TEST(ReceivedPacketsTest, AcceptsNoDuplicateAndAcknowledgesOnlyWhatArrived) {
     ByteView input = encoded;
     const auto ack = std::get<AckFrame>(take_quic_frame(input).value());
     for (std::int64_t other = number - 100; other < number + 100; ++other)
-      ASSERT_TRUE(ack.has_number(other) ? accepted.contains(other) : !accepted.contains(other) || !is_recent(other));
+      ASSERT_TRUE(AckRanges(ack).has_number(other) ? accepted.contains(other)
+                                                   : !accepted.contains(other) || !is_recent(other));
   }
 }
 
@@ -79,6 +80,17 @@ TEST(ReliableFramesTest, RepeatsAFrameWithBackoffUntilAnyCopyIsAcknowledged) {
   EXPECT_EQ(send_times, (std::vector<Duration>{0s, 1s, 3s}));
   EXPECT_EQ(frames.receive_ack(TimePoint(6s), {1, 0, ByteArray<1>{0}}), 5s);
   EXPECT_EQ(frames.get_next_timeout(1s), kNever);
+}
+
+TEST(ReliableFramesTest, ReadsOnlyTheNewestRangesOfAnAck) {
+  for (const std::int64_t range_count : {AckRanges::kMaxCount, AckRanges::kMaxCount + 1}) {
+    ReliableFrames frames;
+    frames.add_frame({QuicFrameType::kPing});
+    Bytes output;
+    frames.append_frames({}, 0, 100, output);
+    frames.receive_ack({}, {2 * (range_count - 1), 0, Bytes(2 * range_count - 1)});  // Every even number.
+    EXPECT_EQ(frames.get_frame_count(), range_count - AckRanges::kMaxCount);
+  }
 }
 
 }  // namespace
