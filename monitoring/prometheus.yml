@@ -8,5 +8,5 @@ scrape_configs:
   - job_name: braidcast
     static_configs:
       - targets: ["127.0.0.1:9700", "127.0.0.1:9710", "127.0.0.1:9711", "127.0.0.1:9712"]
-        # Give each stream its own entry and label, for its publishers and its seeders alike.
+        # The label `stream` names a pool. Give all of a pool's publishers and seeders one value, however many streams it carries.
         labels: {stream: main}

@@ -64,9 +64,10 @@ int revoke_tokens(const RevokeOptions& options) {
 
   const RevocationSubmitter& result = submitter.get_node();
   if (result.get_copy_count() == kMinRevocationCopyCount) {
-    log_info("revoked {} tokens; at least {} servers confirmed that they saved them",
-             is_withdrawal ? fmt::format("the issuer keys with ID {} and all their", options.issuer_id)
-                           : std::to_string(config.token_ids.size()),
+    // An ID does not show whether it is a token's or a stream key's.
+    log_info("revoked {}; at least {} servers confirmed that they saved the revocation",
+             is_withdrawal ? fmt::format("the issuer keys with ID {} and all their tokens", options.issuer_id)
+                           : fmt::format("{} ID{}", config.token_ids.size(), config.token_ids.size() == 1 ? "" : "s"),
              kMinRevocationCopyCount);
     if (key.certificate.scopes.count > 0) {
       std::vector<std::string> prefixes;

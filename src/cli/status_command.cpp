@@ -113,7 +113,9 @@ std::string format_table(const nlohmann::ordered_json& pool) {
                      pool["viewer_mbps"].get<double>());
 }
 
-int run_status_command(const StatusOptions& options) {
+int run_status_command(StatusOptions options) {
+  // Without --stream, the survey describes the pool, also for a token that does not cover the default stream.
+  options.access.needs_stream = options.access.stream_name.has_value();
   const ViewerConfig access = read_access(options.access);
   if (access.token.credential.claims.is_issued) {
     throw UserError("this is a fan's token; expected an operator's, from \"braidcast token --operator\" or keygen");

@@ -110,9 +110,12 @@ def start_player(deployment, command):
 
 
 class Browser(webdriver.Chrome):
-    def __init__(self):
+    def __init__(self, launcher_path=None):
+        """`launcher_path` is a script that runs Chromium with its arguments, as in another network namespace."""
         options = webdriver.ChromeOptions()
-        options.binary_location = shutil.which("chromium")
+        options.binary_location = str(launcher_path or shutil.which("chromium"))
+        if launcher_path:
+            options.add_argument("--remote-debugging-pipe")
         for flag in ("headless", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking",
                      "disable-component-update", "disable-sync", "no-proxy-server", "window-size=1440,960",
                      "host-resolver-rules=MAP tv.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"):

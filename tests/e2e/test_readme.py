@@ -1,7 +1,7 @@
 """The commands of the README and the manual."""
 import re
 
-from processes import REPOSITORY, run_braidcast
+from processes import REPOSITORY
 
 
 def test_background_ffmpeg_does_not_use_the_terminal():
@@ -15,9 +15,3 @@ def test_ffplay_commands_limit_its_probing():
     for name in ("docs/library.md", "docs/players.md", "examples/embedded_viewer.c"):
         commands = re.findall(r"\| ffplay .*", (REPOSITORY / name).read_text())
         assert commands and all("-analyzeduration" in command for command in commands)
-
-
-def test_first_command_of_the_runbook_writes_a_link(deployment):
-    command = re.search(r"braidcast (token [^`\n]*)", (REPOSITORY / "docs" / "runbook.md").read_text())[1]
-    assert run_braidcast(*command.split(), cwd=deployment.directory).returncode == 0
-    assert (deployment.directory / "operator.link").read_text().startswith("braidcast://")

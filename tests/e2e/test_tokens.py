@@ -75,10 +75,10 @@ def test_revoke_fails_unless_two_servers_have_saved_the_revocation(deployment, t
     list_path = issue_token(deployment, "list", "--count", 2, "--with-id")
     token = issue_token(deployment, "fan").read_text().strip()
     result = revoke_tokens(deployment, seeder.address, "--token-file", list_path, f"https://localhost/#{token}")
-    assert result.returncode == 0 and "revoked 3 tokens" in result.stderr
+    assert result.returncode == 0 and "revoked 3 IDs;" in result.stderr
     with list_path.open("rb", buffering=0) as file:
         file.readline()
-        assert "revoked 1 tokens" in revoke_tokens(deployment, seeder.address, "--token-file", "-", stdin=file).stderr
+        assert "revoked 1 ID;" in revoke_tokens(deployment, seeder.address, "--token-file", "-", stdin=file).stderr
     result = revoke_tokens(deployment, seeder.address, f"0123456789abcdef {token}")
     assert result.returncode == 2 and "its token has the ID" in result.stderr
     result = revoke_tokens(deployment, seeder.address, f"{list_path.read_text().split()[1]} https://localhost/#{token}")
