@@ -53,12 +53,42 @@ So a keyframe that is not an IDR picture gets a lead-in: a gray IDR picture, and
 them the stream is valid, so the leading pictures are decoded too, instead of being removed. At first all of these got timestamps in the 5 ms before the keyframe.
 Wrong guess: that a browser would never show pictures that short. Chromium showed a gray one at the start of a MediaSource, and after a gap. So
 a lead-in is always entered by a seek to its keyframe, no video is appended before that seek, and leading pictures keep their own timestamps. Under load a gray first picture still showed in two full test runs, and in 4 of 17 repetitions with the video appended 100 ms after the seek. With a duration in the initialization segment, against Chromium's low-delay mode, it showed in 2 of 21. Both changes were reverted.
-**The cause is open.** It was always the first picture of the first MediaSource, in place of the keyframe, and never one after a gap.
-picture failed for the commands that release older pictures; the filter for those stays. The recovery point message is removed from this form, or
+It was always the first picture of the first MediaSource, and [its cause](#the-gray-first-picture) was found later. A lead-in alone failed for the commands that
+release older pictures, so the filter for those stays. The recovery point message is removed from this form, or
 a seek would land behind the lead-in.
 
 `DemuxerEntryTest` starts ffmpeg with Chromium's strictness at every keyframe of seven x264 configurations. No hardware decoder was tried.
 
-**What remains.** A seek that the page does not make itself, to a position within the element's few buffered seconds of open GOPs, starts the decoder before the
-`seeking` event. Chromium then fails, and the page continues at that position with a new MediaSource. Hiding the seek points only moves the problem, since
-a browser frees its buffer only up to one. Replacing the element's `currentTime` would not cover its own controls.
+## The gray first picture
+
+Only the first MediaSource has media near position 0. Chromium's source explains the rest: a new pipeline reads from 0, takes any range that starts within
+1 s of that (`kSeekToStartFudgeRoom`), and defers the page's seek until it has started. So no order of calls could help. The timeline now has no lead-in before 1.01 s.
+
+| condition, with a new browser for each start unless noted | gray starts before | after |
+| --- | --- | --- |
+| One browser for all starts, 30 shared cores | 0 of 25 | 0 of 25 |
+| 30 shared cores | 0 of 20 | 0 of 20 |
+| One core, the page's thread blocked for 150 ms after each append | 0 of 12 | 0 of 12 |
+| One core, three runs | 14 of 48 | 0 of 48 |
+
+Wrong guess: that a blocked page would provoke it. It needs a slow start of the pipeline. Starting every timeline at 1 s would be one rule instead of two, but
+would move the positions of all streams for the sake of a few.
+
+## Seeks that the page does not make
+
+A seek within the element's buffer starts the decoder before the `seeking` event, at a keyframe without its lead-in, and Chromium fails.
+
+| option | result |
+| --- | --- |
+| Hide those keyframes | A browser frees its buffer only up to a keyframe, which is then a seek point again. |
+| A form of the keyframe that suits a running and a starting decoder | None found: the first needs the commands that release older pictures, and the second fails on them. |
+| Replace the element's `currentTime` | It would not cover the browser's own controls. |
+| Replace the MediaSource in the `seeking` event | Chosen. That event is queued before the decoder's error, and loading the element discards the error. The last picture covers it meanwhile. |
+
+The first three were reasoned, not built.
+
+## AV1
+
+The new path had dropped AV1, which no document named. A clip that follows "Carriage of AV1 in MPEG-2 TS" did play in 0.3.0 (133 frames in Chromium), so it was
+restored. The sample is the temporal unit, and the existing splitter finds it if the shown frame counts as the first slice and hidden frames as its prefix.
+The parser reads the sequence header, and needs no AV1 descriptor.

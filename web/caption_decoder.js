@@ -13,6 +13,7 @@ function extractFields({ data, format }) {
   const view = new DataView(data.buffer, data.byteOffset, data.length);
   /** @type {number[][]} */
   const fields = [[], []];
+  if (format.codec.startsWith('av01')) return fields;
   for (let offset = 0, size; offset + 4 < data.length; offset += size) {
     size = 4 + view.getUint32(offset);
     const header = data[offset + 4];

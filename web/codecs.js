@@ -2,7 +2,7 @@
 
 // By the names of ElementaryStream (src/media/ts/program_tracker.h).
 /** @type {Record<string, string>} */
-const VIDEO_CODECS = { 'H.264': 'avc1.42E01E', 'HEVC': 'hvc1.1.6.L93.B0' };
+const VIDEO_CODECS = { 'H.264': 'avc1.42E01E', 'HEVC': 'hvc1.1.6.L93.B0', 'AV1': 'av01.0.05M.08' };
 // Chromium takes MP3 only without a container.
 export const RAW_MP3_TYPE = 'audio/mpeg';
 

@@ -224,7 +224,7 @@ export class LivePlayer {
     if (segment.presentationTime === undefined) {
       // Playback continues where it has stalled.
       const isContinued = this.#livePosition > -Infinity && this.#livePosition < previousEnd;
-      if (!isContinued) this.#clock.setLivePosition(readClock(), previousEnd);
+      if (!isContinued) this.#clock.setLivePosition(readClock(), Math.max(previousEnd, timeline.start));
       return;
     }
     const end = start + segment.duration_ms / 1000;
@@ -247,7 +247,8 @@ export class LivePlayer {
       this.#failure.count = 0;
       // A call of play() after the end seeks to the start, which nobody has asked to see again.
       const isRewind = this.#timeline.hasEnded && this.#position > this.#timeline.end - 0.1 && currentTime <= this.#timeline.start;
-      this.#seekTo(isRewind ? Infinity : currentTime);
+      // The decoder has already started at a buffered keyframe. A new MediaSource discards it before it reports a failure.
+      this.#seekTo(isRewind ? Infinity : currentTime, this.#writer.hasDependentKeyframe);
     }
   }
 
@@ -262,8 +263,11 @@ export class LivePlayer {
     this.#startWriter();
   }
 
-  /** @param {number} position */
-  #seekTo(position) {
+  /**
+   * @param {number} position
+   * @param {boolean} replacesWriter
+   */
+  #seekTo(position, replacesWriter = false) {
     const livePosition = Math.min(this.#livePosition + SEEK_DURATION, this.#timeline.end);
     this.#isJoining = false;
     this.#seekRetryCount = 0;
@@ -272,7 +276,7 @@ export class LivePlayer {
     this.#stallTime = Infinity;
     this.#rateController.resetRate();
     this.#applyRate();
-    if (this.#writer && this.#hasRightTracks()) this.#writer.seekTo(this.#position);
+    if (this.#writer && !replacesWriter && this.#hasRightTracks()) this.#writer.seekTo(this.#position);
     else this.#startWriter();
   }
 
@@ -301,7 +305,9 @@ export class LivePlayer {
   #destroyWriter() {
     const video = this.#video;
     if (!this.#writer) return;
-    if (video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA && video.videoWidth > 0) {
+    // An element that seeks still shows its previous picture, unless it has not had one.
+    const hasPicture = video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA || (video.seeking && video.played.length > 0);
+    if (hasPicture && video.videoWidth > 0) {
       this.#lastFrame.width = video.videoWidth;
       this.#lastFrame.height = video.videoHeight;
       this.#lastFrame.getContext('2d').drawImage(video, 0, 0);

@@ -15,6 +15,9 @@ const DECODER_FRAME_COUNT = 3;
 const MAX_VIDEO_PAUSE = 1.5;
 // The room before a keyframe for pictures that are decoded and not shown.
 export const LEAD_IN_DURATION = 0.005;
+// While its first seek is pending, Chromium shows the first buffered picture if that is within 1 s of position 0
+// (kSeekToStartFudgeRoom). So a keyframe with a lead-in is not decoded before this time.
+const MIN_LEAD_IN_TIME = 1.01;
 
 /**
  * Returns the index of the first of the ordered `items` that is later than `time`.
@@ -142,9 +145,9 @@ export class MediaTimeline {
     const keyframe = frames.find((frame) => frame.is_keyframe);
     const { end } = this;
     if (this.#lastVideoFrame) this.#lastVideoFrame.duration += end - this.videoEnd;
-    // No decoding time may be negative.
-    const minTime = keyframe ? keyframe.time - keyframe.decode_time + (keyframe.lead_in ? LEAD_IN_DURATION : 0) : 0;
-    this.breakTime = Math.max(minTime, end);
+    // A keyframe that has not arrived may have a lead-in too.
+    const minDecodeTime = keyframe && !keyframe.lead_in ? 0 : MIN_LEAD_IN_TIME;
+    this.breakTime = Math.max(minDecodeTime + (keyframe ? keyframe.time - keyframe.decode_time : 0), end);
     this.#offset = this.breakTime - (keyframe?.time ?? startTime);
     this.#requiresKeyframe = true;
     this.cues = this.cues.filter((cue) => cue.time <= end);
@@ -164,7 +167,8 @@ export class MediaTimeline {
       frame.startsDecoder = this.#requiresKeyframe || frame.format !== previous.format;
       if (!this.#requiresKeyframe && frame.decode_time > previous.decode_time) previous.duration = frame.decode_time - previous.decode_time;
       if (previous) previous.next = frame;
-      if (frame.is_keyframe) this.keyframes.push(frame);
+      const isEntryPoint = frame.startsDecoder || !frame.lead_in || frame.decode_time >= MIN_LEAD_IN_TIME;
+      if (frame.is_keyframe && isEntryPoint) this.keyframes.push(frame);
       this.#lastVideoFrame = frame;
       this.#requiresKeyframe = false;
       this.videoEnd = Math.max(this.videoEnd, frame.time + frame.duration);

@@ -78,6 +78,11 @@ export class MediaWriter {
     return this.#audioReader?.time ?? 0;
   }
 
+  // Whether the element has a keyframe at which a decoder fails to start, because it lacks its lead-in.
+  get hasDependentKeyframe() {
+    return this.#videoReader?.hasOmittedLeadIn ?? false;
+  }
+
   destroy() {
     this.#source.onsourceopen = null;
     for (const buffer of Object.values(this.#buffers)) buffer.destroy();

@@ -8,7 +8,7 @@ const IDENTITY_MATRIX = [0x10000, 0, 0, 0, 0x10000, 0, 0, 0, 0x40000000];
 // By the first part of a codec's name: the types of its sample entry and its configuration box.
 /** @type {Record<string, [string, string]>} */
 const BOX_TYPES = {
-  'avc1': ['avc1', 'avcC'], 'hvc1': ['hvc1', 'hvcC'], 'mp4a': ['mp4a', 'esds'], 'mp3': ['mp4a', 'esds'],
+  'avc1': ['avc1', 'avcC'], 'hvc1': ['hvc1', 'hvcC'], 'av01': ['av01', 'av1C'], 'mp4a': ['mp4a', 'esds'], 'mp3': ['mp4a', 'esds'],
   'ac-3': ['ac-3', 'dac3'], 'ec-3': ['ec-3', 'dec3'], 'opus': ['Opus', 'dOps'],
 };
 

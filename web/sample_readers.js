@@ -20,6 +20,7 @@ export class VideoReader {
   #frame;
   /** @type {Frame | null} */
   #entry = null; // The keyframe at which the decoder has started, until the next.
+  hasOmittedLeadIn = false; // Of a keyframe that the decoder reaches with its references.
 
   /** @param {Frame} keyframe */
   constructor(keyframe) {
@@ -52,6 +53,7 @@ export class VideoReader {
     while (!this.isAtEnd && !this.isInterrupted && !this.blockingFrame && this.#frame.next.decode_time < endTime) {
       const frame = this.#frame = this.#frame.next;
       if (frame.is_keyframe) this.#entry = frame.startsDecoder || !this.#previous ? frame : null;
+      if (frame.lead_in && !this.#entry) this.hasOmittedLeadIn = true;
       samples.push(...this.#entry ? this.#adaptFrame(frame) : [frame]);
       this.#previous = { ...frame };
     }

@@ -199,16 +199,6 @@ void Playout::begin_awaited_stream(TimePoint now) {
   preroll_.finish_preroll();
 }
 
-std::optional<Segment> Playout::find_preview_segment() {
-  for (const TimelineEntry& entry : timeline_.get_entries()) {
-    if (entry.is_timed && !entry.is_replaced && entry.commit && entry.commit->flags.starts_with_keyframe &&
-        entry.is_complete()) {
-      return Segment{*entry.commit, entry.parts};
-    }
-  }
-  return std::nullopt;
-}
-
 void Playout::update_downloads(TimePoint now) {
   const StreamEnd* end = timeline_.get_next_end();
   const bool is_overdue = schedule_backlog(now);

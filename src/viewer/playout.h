@@ -51,9 +51,6 @@ class Playout {
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return std::min(next_timeout_, settled_.get_timeout()); }
 
-  // The first published segment that starts with a keyframe, is complete and waits for its deadline.
-  [[nodiscard]] std::optional<Segment> find_preview_segment();
-
   [[nodiscard]] bool has_begun() const { return reporter_.has_begun(); }
   [[nodiscard]] bool is_finished() const { return !outlives_stream_ && timeline_.has_reached_end(); }
   [[nodiscard]] StreamEnd get_reached_end() const { return timeline_.get_reached_end(); }

@@ -104,8 +104,6 @@ class Viewer : public Node, private FetchObserver {
   [[nodiscard]] const ViewerToken& get_token() const { return config_.token; }
 
   [[nodiscard]] ViewerStatistics get_statistics() const;
-  // For a player that shows a still picture until the first segment is due.
-  [[nodiscard]] std::optional<Segment> find_preview_segment() { return playout_->find_preview_segment(); }
   // Whether no seeder has answered recently.
   [[nodiscard]] bool is_isolated(TimePoint now) const;
   // For a driver whose clock may have stood still. The viewer plays nothing until a sender confirms the time.

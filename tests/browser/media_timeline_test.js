@@ -80,3 +80,17 @@ test('it keeps 60 s, or 100 MB', () => {
     assert.ok(timeline.keyframes.length <= duration + 7 && timeline.audioFrames.get(0).length <= 50 * (duration + 7));
   }
 });
+
+test('no lead-in lies within a second of position 0, where Chromium would show it', () => {
+  const makeOpenGops = (time, idrIndex) => {
+    const segment = makeSegment(time);
+    segment.video_frames.forEach((frame, index) => index % 10 === 0 && Object.assign(frame, { is_keyframe: true, lead_in: index === idrIndex ? undefined : ['gray'] }));
+    return segment;
+  };
+  const audioSegment = makeSegment(499.5, { video_frames: [] });
+  for (const segments of [[makeOpenGops(500)], [audioSegment, makeOpenGops(500)], [makeOpenGops(500, 0)]]) {
+    const { keyframes } = makeTimeline([...segments, makeOpenGops(501)]);
+    assert.ok(keyframes[0].time < 1.6 && keyframes.length >= 3);
+    for (const keyframe of keyframes.filter((frame) => frame.lead_in)) assert.ok(new VideoReader(keyframe).readSamples(Infinity)[0].time >= 1);
+  }
+});

@@ -1,5 +1,6 @@
-"""Makes a clip with two commentaries, CEA-608 captions and SCTE-35 cues. ffmpeg 5.1 can write only the first."""
+"""Makes clips that ffmpeg 5.1 cannot write: one with CEA-608 captions and SCTE-35 cues, and one of AV1."""
 import collections
+import re
 import subprocess
 
 from streams import FFMPEG
@@ -78,6 +79,39 @@ def write_broadcast_clip(path, duration_s, size="320x180"):
                 packets.append(make_cue_packet((frame_index + 50) // (25 * CUE_INTERVAL_S), ticks + 50 * FRAME_TICKS))
         else:
             packets.append(packet)
+    return write_packets(path, packets)
+
+
+def split_av1_units(stream):
+    """Yields the type and the bytes of each OBU."""
+    while stream:
+        size_field = re.match(b"[\x80-\xff]*.", stream[1:], re.DOTALL)[0]
+        size = 1 + len(size_field) + sum((byte & 0x7F) << 7 * index for index, byte in enumerate(size_field))
+        yield stream[0] >> 3, stream[:size]
+        stream = stream[size:]
+
+
+def write_av1_clip(path, duration_s):
+    """It follows "Carriage of AV1 in MPEG-2 TS", with one temporal unit in each PES packet."""
+    stream = subprocess.check_output([*FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72", "-t", str(duration_s),
+                                      "-c:v", "libaom-av1", "-cpu-used", "8", "-g", "25", "-f", "obu", "-"])
+    payloads = []
+    for unit_type, unit in split_av1_units(stream):
+        if unit_type == 2:
+            payloads.append(b"")
+        payloads[-1] += b"\0\0\1" + re.sub(b"\0\0(?=[\0-\3])", b"\0\0\3", unit)
+    packets = [make_section_packet(0, 0, 0xB0, bytes.fromhex("0001 c10000 0001f000")),
+               make_section_packet(PMT_PID, 2, 0xB0, bytes.fromhex("0001 c10000 e100f000 06e100f006 0504") + b"AV01")]
+    for index, payload in enumerate(payloads):
+        ticks = index * FRAME_TICKS
+        timestamp = (0x21 << 32 | ticks >> 15 << 17 | 1 << 16 | (ticks & 0x7FFF) << 1 | 1).to_bytes(5, "big")
+        pes = bytes.fromhex("000001bd 0000 848005") + timestamp + payload
+        packets += [make_packet(VIDEO_PID, pes[offset:offset + 182], offset == 0) for offset in range(0, len(pes), 182)]
+    return write_packets(path, packets)
+
+
+def write_packets(path, packets):
+    """Sets their continuity counters."""
     counters = collections.Counter()
     with open(path, "wb") as output:
         for packet in packets:

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from broadcast_clip import write_broadcast_clip
+from broadcast_clip import write_av1_clip, write_broadcast_clip
 from browser_site import start_websocket_seeder
 from players import start_nginx, start_server_viewer
 from processes import allocate_address, allocate_port, wait_until
@@ -23,6 +23,12 @@ def write_intra_refresh_clip(site):
     path = site.directory / "0.ts"
     path.write_bytes(path.read_bytes()[:3 * 188] + (site.directory / "1.ts").read_bytes())  # After the tables.
     return path
+
+
+def test_chromium_plays_av1(site, browser):
+    write_av1_clip(site.directory / "0.ts", 3)
+    play_until_stall(site, browser, PLAYLIST_HEADER + "#EXTINF:3,\n0.ts\n")
+    assert browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") > 65
 
 
 def test_chromium_joins_intra_refresh_without_b_frames_over_hls(site, browser):

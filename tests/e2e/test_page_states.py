@@ -46,6 +46,7 @@ RECORD_PICTURES_SCRIPT = """
       };
       video.requestVideoFrameCallback(recordPicture);
     }, { capture: true, once: true });"""
+LEAD_IN_START_S = 1  # The position at which a stream without an IDR picture starts.
 PLAY_SCRIPT = "document.querySelector('video').play().catch(() => {});"
 
 
@@ -110,8 +111,8 @@ def list_pictures(browser, field):
     return [picture[field] for picture in browser.execute_script("return pictures")]
 
 
-def assert_continuous_pictures(browser, max_interval_s=0.5):
-    times = list_pictures(browser, "time")
+def assert_continuous_pictures(browser, max_interval_s=0.5, start_s=0):
+    times = [time - start_s for time in list_pictures(browser, "time")]
     assert times[0] < 0.5 and all(0 <= end - start < max_interval_s for start, end in itertools.pairwise(times)), times
 
 
@@ -125,7 +126,8 @@ def measure_audio_rate(browser):
 def assert_error_free_playback(site, browser, playlist):
     play_fixed_playlist(site, browser, playlist)
     browser.execute_script("document.querySelector('video').addEventListener('error', () => window.hasFailed = true)")
-    wait_until(lambda: browser.read_video_property("currentTime > 7 || window.hasFailed"), "7 s of playback")
+    wait_until(lambda: browser.read_video_property("currentTime > pictures[0]?.time + 7 || window.hasFailed"),
+               "7 s of playback")
     assert not browser.execute_script("return window.hasFailed")
 
 
@@ -423,7 +425,7 @@ def write_open_gop_segments(site, last_frame_count=26, *output_options):
 def play_until_stall(site, browser, playlist):
     """`playlist` has over 2 s of media. The page collects the element's errors in `errorMessages`."""
     play_fixed_playlist(site, browser, playlist)
-    wait_without_errors(browser, "currentTime > 1.5")
+    wait_without_errors(browser, "currentTime > pictures[0]?.time + 1.5")
     wait_without_errors(browser, "readyState < 3")
 
 
@@ -442,14 +444,8 @@ def test_hls_fallback_decodes_the_whole_open_gop_after_a_gap(site, browser, last
     wait_without_errors(browser, "ended")
     # The five whole GOPs lose only the leading pictures of their two entry points.
     assert browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") >= 124 + last_frame_count
-    assert_continuous_pictures(browser)
-    assert max(list_pictures(browser, "gray_share")[1:]) < 0.2  # No picture of a lead-in is shown.
-
-
-@pytest.mark.xfail(reason="Chromium sometimes paints a picture of the lead-in", strict=False, raises=AssertionError)
-def test_hls_fallback_starts_open_gops_with_the_keyframe(site, browser):
-    play_until_stall(site, browser, PLAYLIST_HEADER + "".join(write_open_gop_segments(site)[:3]))
-    assert list_pictures(browser, "gray_share")[0] < 0.2
+    assert_continuous_pictures(browser, start_s=LEAD_IN_START_S)
+    assert max(list_pictures(browser, "gray_share")) < 0.2  # No picture of a lead-in is shown.
 
 
 def test_hls_fallback_restarts_in_played_open_gops_and_shows_no_played_picture(site, browser):
@@ -459,19 +455,19 @@ def test_hls_fallback_restarts_in_played_open_gops_and_shows_no_played_picture(s
     wait_until(lambda: browser.execute_script("return errorMessages.splice(0).length"), "the element's failure")
     site.response_delay_s = 0.2
     replace_playlist(site, PLAYLIST_HEADER + "".join(entries))
-    wait_without_errors(browser, "currentTime > 7")
-    assert 4.6 < min(list_pictures(browser, "time")) < 5.4
+    wait_without_errors(browser, f"currentTime > {LEAD_IN_START_S + 7}")
+    assert 4.6 < min(list_pictures(browser, "time")) - LEAD_IN_START_S < 5.4
 
 
 def test_hls_fallback_seeks_backward_in_open_gops(site, browser):
     play_until_stall(site, browser, PLAYLIST_HEADER + "".join(write_open_gop_segments(site)[:8]))
-    # The first two are outside the element's buffer. Within it, a decoder can fail before the page sees the seek.
-    for position_s, is_buffered in (3.8, False), (1.8, False), (5.8, True), (4.8, True), (5.6, True):
+    # The first two are outside the element's buffer. Within it, a decoder starts before the page sees the seek.
+    for position_s in (LEAD_IN_START_S + offset_s for offset_s in (3.8, 1.8, 5.8, 4.8, 5.6)):
         browser.execute_script(f"pictures.length = 0; document.querySelector('video').currentTime = {position_s}")
         wait_until(lambda: len(list_pictures(browser, "time")) > 10, "pictures", timeout_s=2)
         assert list_pictures(browser, "time")[2] == pytest.approx(position_s + 0.1, abs=0.15)
         assert max(list_pictures(browser, "gray_share")) < 0.2
-        assert is_buffered or not browser.execute_script("return errorMessages")
+        assert not browser.execute_script("return errorMessages")
 
 
 def test_hls_fallback_plays_an_open_gop_after_a_frame_without_stuffing(site, browser):

@@ -27,6 +27,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                              PMT_STREAMTYPE_ATSC_A52E, PMT_STREAMTYPE_VIDEO_HEVC, PMT_STREAMTYPE_SCTE_35})};
   Demuxer demuxer({"H.264", "HEVC"});
   BrowserFeed feed({"H.264", "HEVC"});
+  VideoParser av1_parser("AV1");
   while (input.remaining_bytes() > 0) {
     Bytes media = builder.build_tables();
     for (int count = input.ConsumeIntegralInRange(0, 4); count > 0; --count) {
@@ -46,6 +47,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       visit_packets(media, [&](TsPacket packet) { parser.read_packet(packet); });
       check_frames(parser.take_frames());
     }
+    visit_packets(media, [&](TsPacket packet) { av1_parser.read_packet(packet); });
+    check_frames(av1_parser.take_frames());
     feed.make_record(segment, {});
   }
   return 0;

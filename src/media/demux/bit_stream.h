@@ -18,6 +18,7 @@ class BitReader {
       value = value << 1 | (position_ / 8 < data_.size() ? data_[position_ / 8] >> (7 - position_ % 8) & 1 : 0);
     return value;
   }
+  bool read_flag() { return read_bits(1) != 0; }
   [[nodiscard]] bool is_valid() const { return position_ <= 8 * data_.size(); }
 
  private:

@@ -58,7 +58,7 @@ std::optional<Ticks> find_start_time(const PlayerSegment& segment, std::uint16_t
 }
 
 std::vector<std::string> remove_unknown_codecs(std::vector<std::string> names) {
-  std::erase_if(names, [](const std::string& name) { return name != "H.264" && name != "HEVC"; });
+  std::erase_if(names, [](const std::string& name) { return name != "H.264" && name != "HEVC" && name != "AV1"; });
   return names;
 }
 

@@ -40,7 +40,7 @@ class Demuxer {
   struct VideoTrack {
     std::uint16_t program_number = 0;
     ElementaryStream stream;
-    VideoParser parser{stream.kind == StreamKind::kHevcVideo};
+    VideoParser parser{stream.codec_name};
     bool has_frames = false;  // Since the latest break.
 
     std::vector<Frame> read_frames(const PlayerSegment& segment);

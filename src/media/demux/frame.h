@@ -17,6 +17,12 @@ constexpr Ticks subtract_timestamps(Ticks timestamp, Ticks reference) {
   return ((timestamp - reference + kModulus / 2) & (kModulus - 1)) - kModulus / 2;
 }
 
+enum class NalRole : std::uint8_t {
+  kPrefix,  // It precedes the slices of its picture.
+  kFirstSlice,
+  kContinuation,
+};
+
 struct TrackFormat {
   std::string codec;    // As in RFC 6381. Empty if no browser can decode the format.
   Bytes configuration;  // The body of the codec's configuration box. For AAC, the AudioSpecificConfig.

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
+#include "media/demux/av1_sample.h"
 #include "media/demux/bit_stream.h"
 #include "media/demux/h264_entry.h"
 #include "media/demux/video_format.h"
@@ -38,6 +40,7 @@ Bytes join_units(const Units& units) {
 }  // namespace
 
 NalRole SampleBuilder::classify_unit(ByteView unit) const {
+  if (is_av1_) return classify_av1_unit(unit);
   const int type = get_type(unit);
   const std::size_t header_size = is_hevc_ ? 2 : 1;
   // The first bit of a slice header is set if the slice starts its picture.
@@ -49,7 +52,8 @@ NalRole SampleBuilder::classify_unit(ByteView unit) const {
 }
 
 std::optional<H264Sequence> SampleBuilder::parse_h264_sequence(ByteView unit) const {
-  if (is_hevc_ || get_type(unit) != H264NAL_TYPE_SPS || unit.size() > kMaxParameterSetSize) return std::nullopt;
+  if (is_hevc_ || is_av1_ || get_type(unit) != H264NAL_TYPE_SPS || unit.size() > kMaxParameterSetSize)
+    return std::nullopt;
   NalBits bits(unit.subspan(1));
   return read_h264_sequence(bits);
 }
@@ -59,6 +63,7 @@ std::optional<H264Sequence> SampleBuilder::get_h264_sequence() const {
 }
 
 std::optional<Frame> SampleBuilder::build_frame(const std::vector<ByteView>& units) {
+  if (is_av1_) return accept_av1_frame(build_av1_frame(units));
   for (const ByteView unit : units) {
     if (is_parameter_set(unit)) store_parameter_set(unit);
   }
@@ -149,6 +154,14 @@ bool SampleBuilder::update_format() {
   if (requires_keyframe_ || get_key(format) != get_key(*format_))
     format_ = std::make_shared<const TrackFormat>(std::move(format));
   return true;
+}
+
+std::optional<Frame> SampleBuilder::accept_av1_frame(Frame frame) {
+  if (frame.is_keyframe && (std::exchange(requires_keyframe_, false) || *frame.format != *format_))
+    format_ = frame.format;
+  if (requires_keyframe_) return std::nullopt;
+  frame.format = format_;
+  return frame;
 }
 
 void SampleBuilder::add_entry_data(Frame& frame, const std::vector<ByteView>& units, ByteView slice) {

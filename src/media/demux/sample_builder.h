@@ -1,22 +1,18 @@
 #pragma once
 
 #include <map>
+#include <string_view>
 
 #include "media/demux/frame.h"
 #include "media/demux/h264_marking_filter.h"
 
 namespace braidcast {
 
-enum class NalRole : std::uint8_t {
-  kPrefix,  // It precedes the slices of its picture.
-  kFirstSlice,
-  kContinuation,
-};
-
-// Converts the access units of H.264 or HEVC to MP4 samples. Each keyframe gets all parameter sets.
+// Converts the access units of H.264, HEVC or AV1 to MP4 samples. Each keyframe gets all parameter sets.
 class SampleBuilder {
  public:
-  explicit SampleBuilder(bool is_hevc) : is_hevc_(is_hevc) {}
+  // `codec_name` is as in ElementaryStream.
+  explicit SampleBuilder(std::string_view codec_name) : is_hevc_(codec_name == "HEVC"), is_av1_(codec_name == "AV1") {}
 
   // All functions take NAL units that are not empty and have no start code.
   [[nodiscard]] NalRole classify_unit(ByteView unit) const;
@@ -37,9 +33,11 @@ class SampleBuilder {
   [[nodiscard]] std::vector<ByteView> list_parameter_sets() const;
   // Returns whether the parameter sets are valid.
   bool update_format();
+  std::optional<Frame> accept_av1_frame(Frame frame);
   void add_entry_data(Frame& frame, const std::vector<ByteView>& units, ByteView slice);
 
   bool is_hevc_;
+  bool is_av1_;
   bool requires_keyframe_ = true;
   Bytes sequence_set_;                                             // The latest.
   std::map<std::pair<int, std::uint32_t>, Bytes> parameter_sets_;  // By type and ID.

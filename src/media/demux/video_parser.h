@@ -5,10 +5,10 @@
 
 namespace braidcast {
 
-// Splits one H.264 or HEVC stream into frames, from its first keyframe on.
+// Splits one H.264, HEVC or AV1 stream into frames, from its first keyframe on.
 class VideoParser {
  public:
-  explicit VideoParser(bool is_hevc) : builder_(is_hevc) {}
+  explicit VideoParser(std::string_view codec_name) : builder_(codec_name) {}
 
   void read_packet(TsPacket packet) {
     buffer_.append_packet(packet);

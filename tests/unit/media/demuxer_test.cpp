@@ -87,6 +87,67 @@ Bytes join_frames(std::span<const Frame> frames) {
   return stream;
 }
 
+// Splits a stream of OBUs that have sizes and no extensions.
+std::vector<ByteView> split_av1_units(ByteView stream) {
+  std::vector<ByteView> units;
+  while (!stream.empty()) {
+    std::size_t size = 0;
+    std::size_t offset = 1;
+    for (bool has_more = true; has_more; has_more = stream[offset++] >= 0x80)
+      size |= (stream[offset] & 0x7FU) << 7 * (offset - 1);
+    units.push_back(stream.first(offset + size));
+    stream = stream.subspan(offset + size);
+  }
+  return units;
+}
+
+Bytes add_start_code(ByteView unit) {
+  Bytes output{0, 0, 1};
+  for (const std::uint8_t byte : unit) {
+    if (byte <= 3 && output.back() == 0 && output[output.size() - 2] == 0) output.push_back(3);
+    output.push_back(byte);
+  }
+  return output;
+}
+
+TEST(DemuxerTest, Av1GivesEachTemporalUnitFromTheFirstKeyframe) {
+  constexpr std::uint8_t kDelimiterHeader = 0x12;
+  for (const auto& [options, codec, color] :
+       {std::tuple("-pix_fmt yuv420p", "av01.0.00M.08", 0x0C),
+        {"-pix_fmt yuv444p10 -aom-params timing-info=model", "av01.1.00M.10", 0x40},
+        {"-pix_fmt yuv422p12", "av01.2.00M.12", 0x68}}) {
+    SCOPED_TRACE(options);
+    const Bytes stream = run_ffmpeg(fmt::format(
+        "{} -t 1.2 -s 32x18 -c:v libaom-av1 -threads 1 -cpu-used 8 -g 10 -keyint_min 10 {} -f obu", kPicture, options));
+    StreamBuilder builder;
+    VideoParser parser("AV1");
+    std::vector<Bytes> expected_samples;
+    std::vector<Frame> frames;
+    // Hidden frames have PES packets of their own, and this transport has no temporal delimiters.
+    for (const ByteView unit : split_av1_units(stream)) {
+      if (unit[0] == kDelimiterHeader) {
+        expected_samples.emplace_back();
+        std::ranges::move(parser.take_frames(), std::back_inserter(frames));
+        continue;
+      }
+      append_bytes(expected_samples.back(), unit);
+      if (expected_samples.size() == 1) continue;
+      visit_packets(builder.build_pes(builder.video_pid, std::ssize(expected_samples) * 40ms, add_start_code(unit)),
+                    [&](TsPacket packet) { parser.read_packet(packet); });
+    }
+    std::ranges::move(parser.flush_frames(), std::back_inserter(frames));
+    ASSERT_THAT(frames, SizeIs(20));
+    for (std::size_t index = 0; index < frames.size(); ++index) {
+      EXPECT_EQ(frames[index].data, expected_samples[10 + index]);
+      EXPECT_EQ(frames[index].is_keyframe, index % 10 == 0);
+      EXPECT_EQ(frames[index].presentation_time, (11 + index) * kTicksPerSecond / 25);
+    }
+    const TrackFormat& format = *frames[0].format;
+    EXPECT_EQ(std::tie(format.codec, format.width, format.height, format.configuration[2]),
+              std::tuple(codec, 32U, 18U, color));
+  }
+}
+
 TEST(DemuxerTest, VideoDecodesToTheSamePicturesAndHasItsFormat) {
   struct Case {
     std::string_view options;

@@ -16,19 +16,6 @@ TEST_F(PlayoutTest, FetchesEachSegmentUntilItsDeadline) {
   EXPECT_TRUE(fetcher.has_segment(kOldEpoch + 1));
 }
 
-TEST_F(PlayoutTest, PreviewNeedsAWholeSegmentAndDoesNotPlayIt) {
-  const Segment segment = seal_segment(describe_segment(0, kOldEpoch));
-  announce_commit(segment.commit);
-  for (const PartPointer& part : segment.parts) {
-    EXPECT_FALSE(playout.find_preview_segment());
-    playout.add_part(now, part);
-  }
-  EXPECT_EQ(playout.find_preview_segment().value().parts, segment.parts);
-  EXPECT_EQ(playout.get_played_count(), 0U);
-  advance_time(4s);
-  EXPECT_EQ(playout.get_played_count(), 1U);
-}
-
 TEST_F(PlayoutTest, StopsFetchingTheOldEpochWhereTheNewOneCarriesTheSameMedia) {
   for (const int index : {0, 1, 2}) announce_segment(index, kOldEpoch + index);
   announce_segment(2, kNewEpoch, kOldEpoch);
