@@ -48,6 +48,52 @@ def test_keys_tokens_links_and_configuration_files_continue_a_recording(deployme
         assert output_path.read_bytes() == 2 * recording
 
 
+@pytest.mark.parametrize("release", RELEASES, ids=get_version)
+def test_packaged_configuration_files_deliver_a_stream(deployment, release):
+    """The command line replaces their fixed addresses."""
+    def list_options(command):
+        return ["--config", release / f"{command}.toml", "--metrics", allocate_address()]
+
+    for _ in range(3):
+        deployment.start_seeder(*list_options("seed"))
+    viewer = deployment.start_viewer(*list_options("watch"), "--http", allocate_address())
+    viewer.wait_for_log("no stream has started")
+    assert deployment.start_publisher(release / "recording.ts", *list_options("publish")).wait(timeout=60) == 0
+    assert viewer.wait(timeout=60) == 0
+    assert viewer.output_path.read_bytes() == (release / "recording.ts").read_bytes()
+
+
+@pytest.mark.parametrize("release", [path for path in RELEASES if (path / "state").exists()], ids=get_version)
+def test_state_directories_event_files_and_position_file_are_continued(deployment, release):
+    use_keys(deployment, release)
+    state = shutil.copytree(release / "state", deployment.directory / "state")
+
+    def list_options(role):
+        return ["--state-directory", state / role, "--events", state / role / "events.jsonl"]
+
+    def read_new_events(role):
+        old_text, text = [(root / role / "events.jsonl").read_text() for root in (release / "state", state)]
+        assert text.startswith(old_text)
+        return [json.loads(line) for line in text[len(old_text):].splitlines()]
+
+    seeders = [deployment.start_seeder(*list_options("seeder")), *deployment.start_seeders(2)]
+    recording_path = state / "recorder" / "recording.ts"
+    recorder = deployment.start_viewer("--output", recording_path, "--events", state / "recorder" / "events.jsonl")
+    recorder.wait_for_log("no stream has started")
+    revoked_viewer = deployment.start_viewer("--token-file", state / "revoked.token", "--seeders", seeders[0].address)
+    assert revoked_viewer.wait(timeout=60) == 1 and "the token was revoked" in revoked_viewer.read_log()
+    publisher = deployment.start_publisher(release / "recording.ts", *list_options("publisher"))
+    assert publisher.wait(timeout=60) == 0 and recorder.wait(timeout=60) == 0
+
+    assert recording_path.read_bytes() == 2 * (release / "recording.ts").read_bytes()
+    assert {event["event"] for event in read_new_events("recorder")} == {"played"}
+    assert read_new_events("seeder")
+    # The saved epoch is ahead of the clock.
+    [epoch_path] = (release / "state" / "publisher").glob("epoch-*.txt")
+    assert read_new_events("publisher")[0]["segment"] > int(epoch_path.read_text())
+    assert not any("ignoring" in process.read_log() for process in (publisher, recorder, seeders[0]))
+
+
 @pytest.mark.parametrize("release", [path for path in RELEASES if (path / "braidcast.json").exists()], ids=get_version)
 def test_page_plays_with_its_configuration_and_token(deployment, site, long_sample_path, release):
     use_keys(deployment, release)
