@@ -111,8 +111,35 @@ What remains unknown is a restart on SRT, RTMP or a pipe, and a standby that joi
 
 ## A late standby's first 24 s
 
-A single match outside the dating tolerance is now exact if both inputs have the same first byte, or if the timestamps have been regular for the lag plus
-12.75 s. Otherwise it may be an early copy of a loop in its first iteration, and the bytes continue behind a gap.
+A single match outside the dating tolerance was exact if both inputs had the same first byte, or if the stream's timestamps had been regular for the lag plus
+12.75 s. The second condition was wrong, as the next section shows.
+
+## The last repeats
+
+All figures are simulated. Each row has a test in `ContinuitySeedTest`, whose scenario breaks a promise with the earlier code.
+
+| seed | defect | cause | change |
+| --- | --- | --- | --- |
+| 940376 | An iteration omitted without a report, and one repeated | A long regular past says nothing about a loop that has just begun. A restarted standby that was 3 s early on a 5 s loop looked 2 s late. | A match outside the tolerance is exact only once the input covers 12.75 s before the commit. Until then the bytes continue behind a gap from 0. |
+| none | An omission that the checker had excused | A standby that was one iteration early had received the loop's timestamp jump, which the stream had not had. | A match after such a jump is tentative. |
+| 950062 | 7 s repeated | A restarted primary had seen 1 s of regular timestamps, and its flag vouched for 12.75 s. The late standby, still in the loop, passed for another encoder. | A jump in the successor's own input makes a short run count as irregular. A still picture had the same repeat, which no search had drawn. |
+| 930240 | 2.1 s reported as skipped, with nothing missing | The estimate at the end of an input ignored a tentative match. | The match gives the estimate. The bounds stay. |
+| 950390 | 1 s lost, and bounds that were too wide | A copy with a known lag of 10 s began a timeline before it had reached its checkpoint. | It waits for that commit's time. An RTP packet dates the commit without any clock, so the takeover is exact. |
+
+The first guess for 940376 was the second row's rule. It did not fix the seed, because that standby's input began exactly at the jump. The second row's first version used the commits' flags, and
+missed its own test, because an earlier takeover had set them. It now compares their timestamps. Counting a stop of the timestamps as a jump broke four unit tests whose commits have
+no timestamps, so both rules require a commit with one.
+
+The cost is a `gap` event, and no media, if a late standby takes over within 13 s plus its lag of its start. On seeds 950001 to 951000, viewers skip 13,535 segments instead of 13,512 in
+`continuity`, and 14,478 instead of 14,479 in `copies`.
+
+What remains of the first row is a standby that is whole iterations early and has seen no jump. It equals a punctual standby, which must be exact. Dropping the primary's proof at such a takeover was
+rejected by reasoning: the iteration that the primary would "repeat" is the one that was omitted, so its return completes the encoder's exact bytes
+(`TakeoverFromAnEarlyCopyOfALoopCompletesTheEncodersExactBytes`), and the change would replace those by a gap of 12 s.
+
+The two wrong sums of `copies` (950619 and 950863) have one cause. After a restart of all servers, a late primary begins a timeline, and viewers report its lag as skipped by the deadline. The early standby
+then takes over, and its flow gives true bounds below that sum. The reports were due before that evidence. Widening the bounds to include the sum would satisfy the checker and tell the user less,
+so the skips now have `is_estimate` instead, and the checker still counts both seeds.
 
 ## Histories that cannot be told apart
 

@@ -1,13 +1,13 @@
 # The wrong answers of 0.3.0, and what became of each
 
 Version 0.3.0 had 57 recorded bugs that lost data or answered wrongly (A1 to A57), and a review found eleven more (W1 to W11).
-A model that wrote none of the fixes checked that each test below exists and covers its bug, and judged each proof. Rows A3, A4, A14, A20, A24, A31, A32, A35, A49, A52 and W1 have changed since.
+A model that wrote none of the fixes checked that each test below exists and covers its bug, and judged each proof. Rows A3, A4, A14, A20, A24, A31, A32, A35, A45, A49, A52 and W1 have changed since.
 
 | outcome | meaning | A rows | W rows |
 | --- | --- | --- | --- |
-| Fixed | The answer is right. | 27 | 11 |
+| Fixed | The answer is right. | 26 | 11 |
 | Reported | The loss remains, and an event states it with true bounds. | 12 | 0 |
-| Ambiguous | Two histories give the same observations and need different answers. "Argued" means that no test compares the two. | 16 | 0 |
+| Ambiguous | Two histories give the same observations and need different answers. "Argued" means that no test compares the two. | 17 | 0 |
 | Open | Some case is still wrong without such a proof, even if the recorded case is fixed. | 2 | 0 |
 
 A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms`. Tests whose names have `KnownIssue` are expected failures.
@@ -60,11 +60,11 @@ A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms
 | A42 | It plays a loss of a PID's first packets. | Ambiguous | `LossOfTheFirstPacketsOfAPidEqualsAnIntactStreamWithALaterStartOfIt` |
 | A43 | It plays swapped datagrams. | Ambiguous | `SwapOfDatagramsWithoutACommonPidEqualsAnIntactStreamWithAnotherInterleaving` |
 | A44 | It plays duplicated tables. | Ambiguous | `DuplicateOfTablesWithConstantCountersEqualsAnIntactStreamThatRepeatsThem` |
-| A45 | It reports a gap after playing the hole. | Open | For audio, the histories are equal only until just after the cut, so a longer wait would separate them: `KnownIssueGapFollowsTheHoleOfEarlyAudioBeforeACut`, `KnownIssueGapFollowsTheHoleOfABurstWithinAnInterleavedPesPacket`. A subtitle is ambiguous beyond the deadline: `LossOfASubtitleEqualsAnIntactStreamUntilTheNextSubtitle` |
+| A45 | It reports a gap after playing the hole. | Ambiguous | Fixed for a PES packet within one segment: `GapCoversTheHoleOfABurstWithinAnInterleavedPesPacket`. Before a cut, the histories are equal beyond the deadline of a short delay: `LossOfEarlyAudioEqualsAnIntactStreamBeyondAShortDeadline`. For a subtitle, they are beyond any: `LossOfASubtitleEqualsAnIntactStreamUntilTheNextSubtitle` |
 | A46 | A stalled socket gets a partial segment at exit. | Reported | An `undelivered` event names the missing bytes. `NamesTheBytesThatAStalledSocketLacksAtExit` |
 | A47 | A suspended write ends after the deadline, and is reported as played in time. | Reported | `played` has the true time and `late_ms`. `test_viewer_that_is_suspended_during_a_write_plays_nothing_after_its_deadline` |
 | A48 | One of two identical reconnecting players misses media. | Reported | An `undelivered` event names each segment. `NamesTheSegmentsThatTheSlowerOfTwoIdenticalPlayersMisses` |
-| A49 | A CDN gets two final playlists if one origin skips near the end. | Fixed | The origin fetches the end again: `BackfillGivesOneFinalPlaylistAfterSkipsOfOneOriginNearTheEnd`, `test_origin_that_skips_near_the_end_serves_the_whole_final_playlist`. If that fails (no seeder, a skip before the last takeover, or a token with a viewer limit), the lists still differ, and are compatible: `FinalPlaylistAfterASkipIsASuffixOfTheWholeOne` |
+| A49 | A CDN gets two final playlists if one origin skips near the end. | Open | The origin fetches the end again: `BackfillGivesOneFinalPlaylistAfterSkipsOfOneOriginNearTheEnd`, `test_origin_that_skips_near_the_end_serves_the_whole_final_playlist`. That now includes a token with a viewer limit. Without a seeder, an origin cannot know whether another has the whole list (argued). After a skip before the last takeover, the lists still differ, and are compatible: `FinalPlaylistAfterASkipIsASuffixOfTheWholeOne` |
 | A50 | A truncated revocation file passes as complete. | Fixed | `RefusesEveryTruncation`. An imported text file without a later checkpoint equals an interrupted write ([argued](revocation-storage.md)): `WarnsThatAnInterruptedWriteMayBeATruncation` |
 | A51 | Revocations that only stopped servers have do not apply. | Ambiguous | All datagrams are equal with and without one: `RevocationOfAStoppedServerIsUnobservableUntilItReturns` |
 | A52 | A dishonest seeder confirms a revocation alone. | Ambiguous | It can send all that an honest seeder relays: `DishonestSeederCanSendTheRepliesOfAnHonestPool`. `revoke` warns unless it is listed under two addresses: `ReportsThatAllConfirmationsCameThroughOneSeeder`. Fixed if an honest one answers: `ReachesAnHonestSeederAfterADishonestOneHasConfirmedTwice` |
@@ -87,12 +87,18 @@ A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms
 
 ## The two open rows
 
-- **A45.** The only fix is to hold each cut of a plain UDP input for up to 420 ms. `IntactInputTest` requires at most 40 or 80 ms for the intact
-  streams that look the same until then, and the wait would exceed the whole budget of a 100 ms segment. The loss is reported, one segment late.
-- **A56.** Subtracting the system time of `nice` processes needs a scan of /proc on a serving thread, and still fails in a container. That was not built.
+- **A49.** The second viewer starts within the newest epoch, like any viewer. Starting in an earlier one was not built.
+- **A56.** Subtracting the system time of `nice` processes needs a scan of /proc on a serving thread, and still fails in a container. That was not built. The estimate is already limited by the
+  thread's run queue delay, but that separates little. In one run on one core of Linux 7.3, a thread with 10% load waited for 0.7% of the time alone, for 4.0% beside bursts of system calls at `nice` 19, and for 5.4% beside
+  the same bursts at its own priority. The limit was 0.17, 0.52 and 0.68. Such a process therefore does delay a seeder, and most of the reported load is real for a viewer.
+
+## A45: only a cut has no time to wait
+
+A loss of 16 packets within a PES packet shows at that packet's end. Input is now held from the start of each PES packet with a reliable length, but never at a cut, so no segment is later.
+Holding each cut for up to 420 ms would fix the rest at a delay of 4 s. The publisher does not know its viewers' delays, and the wait exceeds the 300 ms that a short one leaves. That loss is reported one segment late.
 
 ## A49: a second viewer
 
 A longer live delay for the origin's only viewer was rejected by reasoning: a segment that is never published would then stall every origin's playlist.
 A backfill at each skip would double the traffic of a link that has just failed. At the end of a stream the link is idle, so only then does a second viewer
-fetch the last 14 s, with early release. The origin rebuilds its list whenever a segment closes a hole.
+fetch the last 14 s, with early release. The origin rebuilds its list whenever a segment closes a hole. The second viewer has the ID of the first, so a viewer limit counts them as one.

@@ -7,9 +7,8 @@
 namespace braidcast {
 
 void OriginBackfill::update_viewer(RoleProcess& process, CdnOrigin& origin, const ViewerConfig& config,
-                                   const ViewerToken& token, const std::vector<Endpoint>& senders) {
-  // Under a viewer limit, the second viewer could end the first.
-  if (token.credential.claims.viewer_limit != 0) return;
+                                   const Viewer& first_viewer, const std::vector<Endpoint>& senders) {
+  const ViewerToken& token = first_viewer.get_token();
   const bool is_needed = origin.request_backfill(token.stream_name);
   if (viewer_) {
     if (is_needed) return;
@@ -21,6 +20,7 @@ void OriginBackfill::update_viewer(RoleProcess& process, CdnOrigin& origin, cons
   ViewerConfig backfill_config = config;
   backfill_config.token = token;
   backfill_config.entropy = generate_secret();
+  backfill_config.viewer_id = first_viewer.get_id();  // So that it displaces no viewer of a token with a limit.
   backfill_config.live_delay += OriginContent::kBackfillDuration;
   backfill_config.releases_early = backfill_config.outlives_stream = true;
   backfill_config.starts_idle = backfill_config.adapts_live_delay = false;

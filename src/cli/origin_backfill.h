@@ -15,9 +15,9 @@ namespace braidcast {
 // same one. A second viewer with a longer live delay does that, because the first has passed those deadlines.
 class OriginBackfill {
  public:
-  // Call it periodically. `token` and `senders` are those of the stream's viewer, which has begun with `config`.
+  // Call it periodically. `senders` are those of `first_viewer`, which has begun with `config`.
   // `process` and `origin` must outlive this object.
-  void update_viewer(RoleProcess& process, CdnOrigin& origin, const ViewerConfig& config, const ViewerToken& token,
+  void update_viewer(RoleProcess& process, CdnOrigin& origin, const ViewerConfig& config, const Viewer& first_viewer,
                      const std::vector<Endpoint>& senders);
 
  private:

@@ -149,8 +149,7 @@ void OriginSession::update_streams() {
     const ViewerStatistics statistics = stream.viewer->get_node().get_statistics();
     if (statistics.newest_commit.flags.is_end_of_stream) origin_.confirm_end(statistics.contact_time, name);
     const std::vector<Endpoint> stream_senders = statistics.list_answering_senders();
-    stream.backfill.update_viewer(process_, origin_, config_.viewer, stream.viewer->get_node().get_token(),
-                                  stream_senders);
+    stream.backfill.update_viewer(process_, origin_, config_.viewer, stream.viewer->get_node(), stream_senders);
     for (const Endpoint& sender : stream_senders) {
       if (std::ranges::count(senders, sender) == 0) senders.push_back(sender);
     }

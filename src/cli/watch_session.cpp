@@ -266,7 +266,7 @@ void WatchSession::update_status() {
   if (cdn_origin_) {
     const std::vector<Endpoint> senders = statistics.list_answering_senders();
     cdn_origin_->set_seeders(senders);
-    backfill_.update_viewer(process_, *cdn_origin_, viewer_config_, viewer_->get_node().get_token(), senders);
+    backfill_.update_viewer(process_, *cdn_origin_, viewer_config_, viewer_->get_node(), senders);
   }
   const StreamStatus status = status_tracker_.update_status(now, statistics);
   if (http_output_) {

@@ -25,7 +25,9 @@ bool is_unique(const Alignment& alignment, const Commit& commit, const SearchRes
   if (context.is_looping || !result.covered_lags.covers_window(0s, kDatingTolerance)) return false;
   if (alignment.displacement == 0 && commit.run == commit.descriptor.timeline)
     return true;  // Both inputs have one first byte.
-  if (abs(alignment.lag) > kDatingTolerance) return context.regular_duration > abs(alignment.lag) + kUnknownLag.max;
+  // An early copy of a loop's next iteration has such a lag too. Regular timestamps would show a later alignment.
+  if (abs(alignment.lag) > kDatingTolerance)
+    return result.covered_lags.min < kUnknownLag.min && !commit.flags.has_irregular_timestamps;
   return !commit.flags.has_irregular_timestamps || context.max_lag <= kDatingTolerance;
 }
 

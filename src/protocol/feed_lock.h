@@ -47,7 +47,6 @@ struct FeedLock {
 struct LockContext {
   std::optional<Duration> known_lag;             // Declared, or measured by an exact lock.
   std::optional<std::uint64_t> previous_offset;  // Of the previous known commit of its run.
-  Duration regular_duration{};                   // For how long the known timestamps have had no jump.
   Duration max_lag = kUnknownLag.max;            // See limit_lag.
   bool is_looping = false;
 };

@@ -60,11 +60,10 @@ void Handover::update_state(TimePoint now, const SeederRegistry& registry, Pendi
   may_end_stream_ = offer_start_time_ != kNever && (!standby_id || now - offer_start_time_ > kHandoverTimeout);
   // The end of a common feed reaches a standby that lags, and the seeders report that, within this time.
   const Duration common_end_delay = kMaxFeedOffset + registry.get_max_heartbeat_interval();
-  delays_end_ = has_input_ended() && !may_end_stream_ && now - input_end_time_ >= common_end_delay;
 
   successor_id_ = 0;
   if (!standby_id || may_end_stream_ || work.awaits_quorum) return;
-  if (has_input_ended() ? delays_end_ && !work.has_open_segment
+  if (has_input_ended() ? now - input_end_time_ >= common_end_delay && !work.has_open_segment
                         : !may_open_segment() && (!work.has_open_segment || holds_damaged_segment())) {
     successor_id_ = *standby_id | (has_input_ended() && !is_shutting_down_ ? kEndOfInputFlag : 0);
   } else if (!has_input_ended() && now - damage_time_ >= kMaxFeedOffset) {

@@ -40,8 +40,6 @@ class Handover {
   [[nodiscard]] bool may_open_segment() const { return (!is_shutting_down_ || may_end_stream_) && gap_time_ == kNever; }
   [[nodiscard]] bool holds_damaged_segment() const { return damage_time_ != kNever; }
   [[nodiscard]] bool may_end_stream() const { return may_end_stream_; }
-  // Whether the end takes so long to decide that the last segment must not wait for it.
-  [[nodiscard]] bool delays_end() const { return delays_end_; }
 
  private:
   // If most live seeders report a standby, the one that is reported most. Each seeder names only one of several.
@@ -57,7 +55,6 @@ class Handover {
   bool is_shutting_down_ = false;
   bool has_seen_standby_ = false;
   bool may_end_stream_ = false;
-  bool delays_end_ = false;
 };
 
 }  // namespace braidcast

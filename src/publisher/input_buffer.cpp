@@ -57,8 +57,10 @@ void InputBuffer::finish_segment(TimePoint now, SegmentFlags flags, Duration dur
       compute_timestamp_step({.end_timestamp = last_timestamp_}, end_timestamp, duration);
   const Duration gap_duration = segment.gap.value_or(kNoGap).duration;
   if (step ? split_duration == 0s && abs(*step - gap_duration) > kMaxTimestampError
-           : end_timestamp == 0 && duration >= kCutTolerance)
+           : end_timestamp == 0 && duration >= kCutTolerance) {
     record_timestamp_jump();
+    segment.has_timestamp_jump = !segment.gap;
+  }
   // Timestamps that stand still measure no gap.
   if (std::exchange(last_timestamp_, end_timestamp) != end_timestamp || duration < kCutTolerance)
     segment.end_timestamp = end_timestamp;
@@ -129,6 +131,13 @@ const InputSegment* InputBuffer::find_timestamped_segment() const {
   const auto segment =
       std::ranges::find_if(segments_, [](const InputSegment& each) { return each.end_timestamp != 0; });
   return segment == segments_.end() ? nullptr : &*segment;
+}
+
+bool InputBuffer::has_timestamp_jump_before(InputOffset offset, Duration duration) const {
+  const Duration min_position = get_segment_at(offset).position - duration;
+  return std::ranges::any_of(segments_, [&](const InputSegment& each) {
+    return each.has_timestamp_jump && each.offset <= offset && each.position > min_position;
+  });
 }
 
 void InputBuffer::remove_old_segments() {

@@ -35,6 +35,7 @@ struct InputSegment {
   Duration duration{};  // This and the next two are final once it is finished.
   SegmentFlags flags;
   MediaTimestamp end_timestamp = 0;
+  bool has_timestamp_jump = false;  // Within the input's run, so every copy of the feed has it too.
 
   [[nodiscard]] bool is_finished() const { return finish_time != kNever; }
   [[nodiscard]] TimePoint get_ingest_time() const { return arrivals.front().time; }
@@ -84,6 +85,8 @@ class InputBuffer {
   [[nodiscard]] bool follows_timestamp_jump(const InputSegment& segment) const {
     return segment.position < regular_position_;
   }
+  // Whether they do so in the `duration` of media before the byte at `offset`, which must be in the buffer.
+  [[nodiscard]] bool has_timestamp_jump_before(InputOffset offset, Duration duration) const;
   // The FeedIdentity::datagram with which `segment` begins, or 0.
   [[nodiscard]] std::uint32_t find_first_datagram(const InputSegment& segment) const;
   // Returns std::nullopt unless it has arrived exactly once.

@@ -168,7 +168,8 @@ void Publisher::feed_pipeline(TimePoint now) {
       output_.emit_event(LogEvent{LogEvent::Level::kWarning,
                                   "input has lost packets; passing the stream to the standby if it has them"});
     }
-    if (handover_.delays_end()) sequencer_.get_buffer().detach_end_marker();
+    // The last segment's deadline must not depend on how long a standby takes to report its own end.
+    if (handover_.has_input_ended() && !handover_.may_end_stream()) sequencer_.get_buffer().detach_end_marker();
     sequencer_.withdraw_stale_segments(now);
     if (!handover_.holds_damaged_segment()) {
       sequencer_.feed_pipeline(now, handover_.may_open_segment(), handover_.may_end_stream());

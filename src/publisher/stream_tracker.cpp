@@ -78,7 +78,6 @@ void StreamTracker::update_locks(TimePoint now) {
   struct RunState {
     const Record* record = nullptr;
     const Record* located_record = nullptr;
-    Duration regular_duration{};
   };
   std::map<RunId, RunState> runs;
   std::map<SegmentNumber, PathState> paths;
@@ -95,10 +94,13 @@ void StreamTracker::update_locks(TimePoint now) {
     const auto get_known_lag = [&] { return is_declared ? path.measured_lag.value_or(0s) : path.measured_lag; };
     if (const std::optional<Duration> lag = measure_lag(record, is_declared ? nullptr : run.record))
       path.measured_lag = lag;
-    run.regular_duration = commit.flags.has_irregular_timestamps ? 0s : run.regular_duration + commit.duration;
+    const std::optional<Duration> step =
+        run.record != nullptr ? compute_timestamp_step(run.record->commit, commit.end_timestamp, commit.duration)
+                              : std::nullopt;
+    record.regular_duration = step && abs(*step) < kCutTolerance ? run.record->regular_duration + commit.duration : 0s;
     // Only a proof is final. The input that follows may still change any other lock.
     if ((!record.location || record.lock.value().evidence != Evidence::kProven) && is_concurrent(commit)) {
-      LockContext context{.known_lag = get_known_lag(), .regular_duration = run.regular_duration};
+      LockContext context{.known_lag = get_known_lag()};
       if (run.record != nullptr) context.previous_offset = run.record->commit.offset;
       record.lock = run.record != nullptr ? run.record->lock : std::nullopt;
       config_.file ? update_file_lock(record) : update_live_lock(now, record, context, path);
@@ -160,11 +162,17 @@ void StreamTracker::update_live_lock(TimePoint now, Record& record, LockContext 
   // After a gap, the commit's publisher may have added tables.
   if (commit.flags.is_discontinuity && commit.previous_digest == 0) refuted_lags = {};
   context.max_lag = path.lags.max = limit_lag(path.lags.max, {result.matches, refuted_lags});
-  context.is_looping = is_looping(commit.descriptor.segment);
+  // A match after a timestamp jump that the stream has not had is in a later iteration than the stream.
+  const auto follows_own_jump = [&](const Alignment& match) {
+    const InputOffset offset = std::max(commit.offset + match.displacement, buffer_.get_begin_offset());
+    return buffer_.has_timestamp_jump_before(offset, record.regular_duration - commit.duration);
+  };
+  context.is_looping = is_looping(commit.descriptor.segment) || std::ranges::any_of(result.matches, follows_own_jump);
   // An input that has stopped has no further match. On a loop, it is more likely cut off than a copy that has ended.
   if (is_last_run && !context.is_looping && record.search.has_compared_all(buffer_))
     result.covered_lags.max = now - record.declared_time;
-  if (!clock_offsets_.contains(commit.descriptor.epoch)) result.covered_lags = {};
+  if (!clock_offsets_.contains(commit.descriptor.epoch) && !buffer_.find_datagram_time(commit.feed.datagram))
+    result.covered_lags = {};
   record.lock = update_lock(std::move(record.lock), commit, result, context);
 
   const Duration expected_lag = context.known_lag.value_or(0s);

@@ -47,6 +47,7 @@ class StreamTracker {
     std::optional<Duration> known_lag;  // Declared or measured, unless the input contradicts it.
     bool is_lag_measured = false;       // So its expected time depends on no other clock.
     LagRange lags = kUnknownLag;        // Those that a copy can have, beyond `known_lag`.
+    Duration regular_duration{};        // For how long the known commits of its run have had no timestamp jump.
 
     [[nodiscard]] bool is_proven() const { return location && lock->is_exact(); }
     [[nodiscard]] bool is_locked() const { return lock.has_value(); }

@@ -31,6 +31,19 @@ bool covers_timestamps(const InputBuffer& buffer, const Commit& commit) {
   return false;
 }
 
+// Returns the commit of `record`, flagged as irregular if the input has a jump that the commit's publisher may have
+// missed. That is a jump in the gap before a run that is still shorter than the longest lag.
+Commit add_input_irregularity(const InputBuffer& buffer, const Record& record) {
+  Commit commit = record.commit;
+  const SegmentNumber run_length = commit.descriptor.segment - commit.run;
+  const bool is_run_short =
+      commit.file_fingerprint == 0 &&
+      run_length < static_cast<SegmentNumber>(kUnknownLag.max / commit.descriptor.target_duration);
+  commit.flags.has_irregular_timestamps |= is_run_short && !record.lock && commit.end_timestamp != 0 &&
+                                           buffer.has_timestamp_jump_before(buffer.get_end_offset(), kUnknownLag.max);
+  return commit;
+}
+
 class Planner {
  public:
   Planner(const SuccessionContext& context, const Predecessor& predecessor, const Record& record)
@@ -58,9 +71,13 @@ class Planner {
     const InputSegment& last = buffer_.get_segments().back();
     // What it has omitted as a possible repeat may have been the end of the stream.
     const Duration interval = measure_interval(last) + last.duration;
-    if (const Duration rest = interval - estimate_loop_lag(last);
-        (is_iteration_unknown() || (may_hide_late_copy() && !is_lock_latest())) && rest > kCutTolerance)
-      return Succession{buffer_.get_end_offset(), Junction::kBreak, Gap{rest, 0s, interval - kUnknownLag.min}};
+    if (Duration rest = interval - estimate_loop_lag(last);
+        (is_iteration_unknown() || (may_hide_late_copy() && !is_lock_latest())) && rest > kCutTolerance) {
+      // Without a sign of a loop, a match gives the best estimate.
+      if (record_.location && !is_looping_) rest = measure_step(last).value_or(rest - last.duration) + last.duration;
+      return Succession{buffer_.get_end_offset(), rest > kCutTolerance ? Junction::kBreak : Junction::kNextByte,
+                        Gap{rest > kCutTolerance ? rest : 0s, 0s, interval - kUnknownLag.min}};
+    }
     const bool has_end =
         record_.location || (measure_step(last) > -last.duration - kCutTolerance && is_step_plausible(last));
     return Succession{buffer_.get_end_offset(), Junction::kSameRun, kNoGap, 0s, !has_end};
@@ -179,8 +196,12 @@ class Planner {
     if (!uses_timestamps_) {
       // Only a whole segment can match a commit.
       const auto& segments = buffer_.get_segments();
+      const bool is_start_unknown = segments.size() <= 2 && !segments.front().flags.starts_with_keyframe;
+      // A copy with a known lag has yet to reach the commit.
+      const bool awaits_match = record_.known_lag && !commit_.flags.is_end_of_stream &&
+                                context_.now < record_.get_expected_time() + commit_.duration + kDatingTolerance;
       const bool is_undecided = !context_.config.file && commit_.media_size > 0 && !buffer_.has_ended() &&
-                                segments.size() <= 2 && !segments.front().flags.starts_with_keyframe &&
+                                (is_start_unknown || awaits_match) &&
                                 abs(measure_interval(segments.front())) <= kMaxCopyLag;
       return is_undecided ? std::nullopt : std::optional(false);
     }
@@ -305,8 +326,8 @@ class Planner {
   const SuccessionContext& context_;
   const Predecessor& predecessor_;
   const Record& record_;
-  const Commit& commit_ = record_.commit;
   const InputBuffer& buffer_ = context_.buffer;
+  Commit commit_ = add_input_irregularity(buffer_, record_);
   const Record* anchor_ = context_.tracker.find_anchor(commit_.descriptor.timeline);
   // The input up to here is in this or an earlier stream, although a late copy may have yet to get there.
   const Record* published_ = context_.tracker.find_record([this](const Record& each) {

@@ -212,6 +212,9 @@ void SkipReporter::report_media_before(const TimelineEntry& entry) {
     const Duration min_gap = transition->gap.min_duration - cursor_.reported_duration;
     if (min_gap > *gap && min_gap > 0s) gap = transition->gap.duration - cursor_.reported_duration;
   }
+  // Only clocks and timestamps relate two timelines of one stream.
+  const bool is_estimate =
+      has_played_ && cursor_.last_segment != 0 && entry.descriptor.value().timeline != cursor_.timeline;
   if (is_contiguous(entry) || *gap < 1ms) gap = std::min<Duration>(*gap, 0s);
   cursor_.align_with_segment(entry.descriptor.value(), find_ingest_time(entry), *gap);
   unlocated_duration_ = {};
@@ -220,6 +223,7 @@ void SkipReporter::report_media_before(const TimelineEntry& entry) {
     report_skip({.segment = entry.segment - 1,
                  .reason = is_late ? SkipReason::kLate : SkipReason::kUnpublished,
                  .duration = *gap,
+                 .is_estimate = is_estimate,
                  .precedes_start = is_at_saved_cursor()});
   }
 }
@@ -397,6 +401,7 @@ void SkipReporter::report_skip(SkippedEvent event) {
   // The senders and the publisher are not the cause of what a viewer could not request or receive while it was paused.
   const bool is_missing = event.reason == SkipReason::kIncomplete || event.reason == SkipReason::kUnpublished;
   if (is_missing && run_time_ - resume_time_ < schedule_.get_live_delay()) event.reason = SkipReason::kLate;
+  event.is_estimate |= event.reason == SkipReason::kPossibleRepeat;
   cursor_.record_skip(event.duration);
   // A stream begins at its first keyframe.
   if (cursor_.last_segment == 0 && event.reason == SkipReason::kNoKeyframe) return;

@@ -17,14 +17,20 @@ constexpr Duration kMaxCertificateAge = 12s;
 // Datagrams that arrived before a suspension have been read by then.
 constexpr Duration kReceiveQueueDuration = 20ms;
 
+std::uint32_t select_viewer_id(const ViewerConfig& config) {
+  return config.viewer_id.value_or(static_cast<std::uint32_t>(derive_random_seed(config.entropy, "viewer id")));
+}
+
 Credential make_credential(const ViewerConfig& config, const ViewerToken& token) {
   Credential credential = token.credential;
-  credential.claims.viewer_id = static_cast<std::uint32_t>(derive_random_seed(config.entropy, "viewer id"));
+  credential.claims.viewer_id = select_viewer_id(config);
   credential.claims.is_in_session = config.has_sessions;
   return credential;
 }
 
 }  // namespace
+
+std::uint32_t Viewer::get_id() const { return select_viewer_id(config_); }
 
 Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
     : config_(config),

@@ -37,6 +37,7 @@ struct ViewerConfig {
   bool starts_idle = false;
   // It chooses the shortest delay up to `live_delay` that its link sustains, and emits a LiveDelayEvent at each change.
   bool adapts_live_delay = false;
+  std::optional<std::uint32_t> viewer_id;  // Viewers with one ID count as one. By default, it is random.
 };
 
 // Stands for "auto" where a live delay is a number of milliseconds.
@@ -102,6 +103,8 @@ class Viewer : public Node, private FetchObserver {
   }
   // With the name and the content secret of the present stream.
   [[nodiscard]] const ViewerToken& get_token() const { return config_.token; }
+  // By which the seeders count it against the viewer limit of its token.
+  [[nodiscard]] std::uint32_t get_id() const;
 
   [[nodiscard]] ViewerStatistics get_statistics() const;
   // Whether no seeder has answered recently.

@@ -7,9 +7,12 @@ import subprocess
 import urllib.error
 import urllib.request
 
+import pytest
+
 from players import read_cdn_configuration, start_nginx, start_server_viewer
 from processes import REPOSITORY, allocate_address, fetch_url, wait_until
 from streams import make_encoder_command
+from tokens import issue_token
 
 SECRET = "0123456789abcdef0123456789abcdef"
 PLAY_SCRIPT = """
@@ -49,14 +52,16 @@ def test_origin_does_not_hide_the_drops_of_a_player(deployment, publisher):
                    "a report of the player's drops")
 
 
-def test_origin_that_skips_near_the_end_serves_the_whole_final_playlist(deployment, tmp_path):
+@pytest.mark.parametrize("token_options", [(), ("--max-viewers", 2)], ids=["unlimited", "limited"])
+def test_origin_that_skips_near_the_end_serves_the_whole_final_playlist(deployment, tmp_path, token_options):
     secret_path, input_path = tmp_path / "cdn.secret", tmp_path / "input.ts"
     secret_path.write_text(SECRET)
     subprocess.run([*make_encoder_command(12, "128x72"), "-g", "25", input_path], check=True, capture_output=True)
     deployment.start_seeders(4)
     addresses = [allocate_address(), allocate_address()]
-    origins = [start_server_viewer(deployment, "--cdn-origin", address, "--cdn-secret-file", secret_path)
-               for address in addresses]
+    token_path = issue_token(deployment, "origins", *token_options)
+    origins = [start_server_viewer(deployment, "--cdn-origin", address, "--cdn-secret-file", secret_path,
+                                   "--token-file", token_path) for address in addresses]
     deployment.start_publisher(input_path)
     origins[0].wait_for_events("played", 6)
     origins[0].send_signal(signal.SIGSTOP)

@@ -91,7 +91,15 @@ void InputLossDetector::read_packet(TsPacket packet) {
   const ContinuityCounter::Step step = state.counter.read_packet(packet);
   const bool has_payload = !packet.get_payload().empty();
   if (has_payload) check_counter(state, packet, step, is_media);
-  if (lengths.has_wrong_pes_length) mark_window(state.window);
+  if (lengths.has_wrong_pes_length) {
+    const bool is_located = step != ContinuityCounter::Step::kConsecutive || state.window.has_pause;
+    mark_window(is_located ? state.window : state.length_window);
+  }
+  if (packet.starts_unit()) {
+    state.length_window = open_window();
+    state.length_window.cut_delay = 2 * kMaxHoldDuration;
+  }
+  state.length_window.is_awaited = length_checker_.has_unconfirmed_length(pid);
   if (packet.get_pcr()) {
     // The network loses and repeats whole datagrams, so a smaller error is the multiplexer's.
     if (std::abs(lengths.excess_packet_count) >= min_packet_count_ && step != ContinuityCounter::Step::kJump &&
@@ -171,6 +179,7 @@ void InputLossDetector::advance_window(PidState& state, TsPacket packet, bool is
   if (!packet.starts_unit() && !state.window.is_complete && state.window.loss_index == kNoIndex &&
       last_ingest_time_ - state.window.start_time > std::max(kMinPauseVariation + kPauseJitter, period / 2) &&
       length_checker_.has_unconfirmed_length(packet.get_pid())) {
+    state.window.has_pause = true;
     return;
   }
   Window window = open_window();
@@ -235,8 +244,7 @@ void InputLossDetector::record_loss(Entry& entry) {
     if (entry.index > window.confirmed_index) window.loss_index = std::min(window.loss_index, entry.index);
   };
   for (auto& [pid, state] : pids_) {
-    update_window(state.window);
-    update_window(state.pcr_window);
+    for (Window* window : {&state.window, &state.pcr_window, &state.length_window}) update_window(*window);
   }
   update_window(frame_window_);
   length_checker_.record_discontinuity();
@@ -269,7 +277,7 @@ bool InputLossDetector::awaits_evidence(const Entry& entry) const {
            (entry.index > last_cut_index_ || entry.run.ingest_time >= window.start_time + window.cut_delay);
   };
   return is_open(frame_window_) || std::ranges::any_of(pids_, [&](const auto& pid) {
-           return is_open(pid.second.window) || is_open(pid.second.pcr_window);
+           return is_open(pid.second.window) || is_open(pid.second.pcr_window) || is_open(pid.second.length_window);
          });
 }
 

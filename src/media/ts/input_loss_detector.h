@@ -65,6 +65,7 @@ class InputLossDetector {
     Duration keyframe_delay = Duration::max();
     bool is_awaited = false;  // The next packet is expected within kMaxHoldDuration.
     bool is_complete = true;  // No PES packet is open.
+    bool has_pause = false;   // Within that packet.
 
     [[nodiscard]] bool contains_entry(const Entry& entry) const {
       return entry.index > confirmed_index && entry.index < loss_index &&
@@ -81,6 +82,7 @@ class InputLossDetector {
     std::deque<TimePoint> packet_times;  // Of its counter's latest period.
     Window window;
     Window pcr_window;
+    Window length_window;  // Since the start of its PES packet. It delays no cut.
   };
 
   void append_entry(PacketRun run);

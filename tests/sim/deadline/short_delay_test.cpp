@@ -117,13 +117,10 @@ TEST(ShortDelayTest, AutomaticDelayLearnsToOutlastRecurringOutagesAndStopsAtFour
   }
 }
 
-// Expected failure: the publisher holds the last segment for 300 ms, in case the standby's feed continues.
-TEST(ShortDelayTest, KnownIssueLastSegmentIsLateBesideAStandby) {
+TEST(ShortDelayTest, LastSegmentDoesNotWaitForAStandby) {
   const std::string scenario = make_scenario("segment_duration_ms = 250, live_delay_ms = 550", "rtt_ms = 30", "", 10);
   EXPECT_EQ(simulate_scenario(scenario).report.total.skipped_segments, 0);
-  const std::uint64_t skipped_count = simulate_scenario(scenario + kStandby).report.total.skipped_segments;
-  EXPECT_LE(skipped_count, 5U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
+  EXPECT_EQ(simulate_scenario(scenario + kStandby).report.total.skipped_segments, 0);
 }
 
 TEST(ShortDelayTest, CheckerHoldsAViewerToTheDelayThatItHasReported) {

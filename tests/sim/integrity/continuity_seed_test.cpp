@@ -119,8 +119,7 @@ TEST(ContinuitySeedTest, EarlyCopyAfterAnEncoderRestartHasTrueBounds) {
   expect_true_reports(kText);
 }
 
-// Expected failure: the late standby takes its lag for missing media. The bounds of the gap are true.
-TEST(ContinuitySeedTest, KnownIssueLateStandbyReportsASkipAtAnEndJustAfterARestartOfAllServers) {
+TEST(ContinuitySeedTest, LateStandbyReportsNoSkipAtAnEndJustAfterARestartOfAllServers) {
   constexpr std::string_view kText = R"(
     seed = 930240
     duration_s = 34
@@ -134,11 +133,11 @@ TEST(ContinuitySeedTest, KnownIssueLateStandbyReportsASkipAtAnEndJustAfterAResta
     ]
   )";
   expect_true_reports(kText);
-  EXPECT_EQ(simulate_scenario(kText).report.diagnostics.at("continuity/defects/wrong_skip_sums"), 1);
+  EXPECT_EQ(simulate_scenario(kText).report.diagnostics.at("continuity/defects/wrong_skip_sums"), 0);
 }
 
-// Expected failure: the restarted standby is 3 s early, and locks to the next iteration before any commit has repeated.
-TEST(ContinuitySeedTest, KnownIssueEarlyCopyThatLocksInAFirstIterationRepeatsMedia) {
+// The restarted standby is 3 s early, and matches the next iteration before any commit has repeated.
+TEST(ContinuitySeedTest, EarlyCopyThatMatchesInAFirstIterationRepeatsNothing) {
   constexpr std::string_view kText = R"(
     seed = 940376
     duration_s = 48
@@ -155,7 +154,89 @@ TEST(ContinuitySeedTest, KnownIssueEarlyCopyThatLocksInAFirstIterationRepeatsMed
       {at_s = 34.49, duration_s = 4.13, action = "split", target = "west"},
     ]
   )";
-  EXPECT_EQ(simulate_scenario(kText).report.diagnostics.at("continuity/defects/repetitions"), 1);
+  expect_true_reports(kText);
+}
+
+// The standby is one iteration early, so only the timestamp jump in its own input shows the loop.
+TEST(ContinuitySeedTest, EarlyCopyThatHasSeenATimestampJumpReportsItsOmission) {
+  expect_true_reports(R"(
+    duration_s = 30
+    stream = {bitrate_kbps = 300}
+    publisher = {standby = true, standby_offset_ms = -5000}
+    encoder = [{action = "loop", at_s = 10, duration_s = 20, period_s = 5}]
+    seeders = [{name = "edge", count = 6, upload_cap_mbps = 50}]
+    viewers = [{name = "home", count = 1}]
+    faults = [
+      {at_s = 3.5, duration_s = 9.2, action = "kill", target = "standby"},
+      {at_s = 17.5, action = "kill", target = "publisher"},
+    ])");
+}
+
+// The primary restarts after the loop or the still picture has ended, so its first commit has regular timestamps.
+TEST(ContinuitySeedTest, LateCopyRepeatsNothingThatPrecedesTheInputOfARestartedPrimary) {
+  for (const char* period : {R"(action = "loop", period_s = 1)", R"(action = "still")"}) {
+    expect_true_reports(fmt::format(R"(
+      seed = 950062
+      duration_s = 12
+      stream = {{bitrate_kbps = 300, size_variation = 0.3}}
+      publisher = {{site = "east", keeps_state = true, standby = true, standby_site = "east", standby_offset_ms = 8252}}
+      encoder = [{{{}, at_s = 1, duration_s = 6}}]
+      seeders = [{{name = "edge", site = "east", count = 6, upload_cap_mbps = 50}}]
+      viewers = [{{name = "home", count = 1}}]
+      faults = [{{at_s = 1.58, duration_s = 9.26, action = "kill", target = "east", count = "all"}}])",
+                                    period));
+  }
+}
+
+TEST(ContinuitySeedTest, LateRtpCopyOfAStillPictureContinuesACheckpointExactly) {
+  const Report report = simulate_scenario(R"(
+    seed = 950390
+    duration_s = 23
+    stream = {bitrate_kbps = 300}
+    encoder = [{action = "still", at_s = 1, duration_s = 14}]
+    seeders = [{name = "edge", site = "east", count = 6, upload_cap_mbps = 50}]
+    viewers = [{name = "home", count = 1}]
+    faults = [{at_s = 10.52, duration_s = 3.62, action = "kill", target = "east", count = "all"}]
+    [publisher]
+    site = "east"
+    keeps_state = true
+    declares_feed_delay = true
+    standby = true
+    standby_site = "east"
+    standby_offset_ms = -9857
+    feed_transport = "rtp")")
+                            .report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
+// The late primary begins a timeline that nothing relates to the played one, until the early standby takes over.
+TEST(ContinuitySeedTest, SkipsThatExceedALaterBoundAreMarkedAsEstimates) {
+  constexpr std::string_view kText = R"(
+    seed = 950863
+    duration_s = 20
+    stream = {bitrate_kbps = 300, keyframe_interval_s = 2}
+    publisher = {site = "east", standby = true, standby_site = "east", feed_transport = "rtp", standby_offset_ms = -1909}
+    encoder = [{action = "loop", at_s = 0, duration_s = 20, period_s = 4}]
+    seeders = [{name = "edge", site = "east", count = 6, upload_cap_mbps = 50}]
+    viewers = [{name = "home", count = 1}]
+    faults = [
+      {at_s = 8.8, duration_s = 0.88, action = "kill", target = "east", count = "all"},
+      {at_s = 13.6, duration_s = 3.3, action = "pause", target = "active_publisher"},
+    ]
+  )";
+  expect_true_reports(kText);
+  const SimulationResult result = simulate_scenario(kText);
+  const NodeIndex viewer = result.world.get_viewers().begin;
+  Duration total_duration{};
+  Duration unmarked_duration{};
+  for (const auto& [time, skip] : result.find_events<SkippedEvent>(viewer)) {
+    total_duration += skip.duration;
+    if (!skip.is_estimate) unmarked_duration += skip.duration;
+  }
+  const GapEvent gap = result.find_events<GapEvent>(viewer).at(0).second;
+  EXPECT_GT(total_duration, gap.max_duration.value());
+  EXPECT_LE(unmarked_duration, gap.min_duration);
 }
 
 TEST(ContinuitySeedTest, MatchThatIsStillArrivingDoesNotRefuteItsLag) {

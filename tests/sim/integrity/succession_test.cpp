@@ -969,6 +969,33 @@ TEST(SuccessionTest, AmbiguitiesOfTheCheckerGiveTheSameCommits) {
             list_commits(primary, {.start_time = 14s, .lag = 14s, .input_duration = 40s}, 9));
 }
 
+// The early standby cannot be told from a punctual one, and passes over an iteration. The primary's return then adds
+// exactly that iteration, so the stream is the encoder's.
+TEST(SuccessionTest, TakeoverFromAnEarlyCopyOfALoopCompletesTheEncodersExactBytes) {
+  const auto list_digests = [](const SuccessionResult& result) {
+    std::vector<MediaDigest> digests;
+    for (const Commit& commit : result.commits) {
+      if (commit.media_size > 0) digests.push_back(commit.digest);
+    }
+    return digests;
+  };
+  PublisherPlan primary{.input_duration = 30s, .loop_duration = 10s};
+  const SuccessionResult expected = simulate_succession({{primary}, 36s});
+  primary.disconnect_time = 6500ms;
+  primary.reconnect_time = 9s;
+  const PublisherPlan standby{.start_time = 1s,
+                              .lag = -10s,
+                              .kill_time = 16'500ms,
+                              .input_duration = 30s,
+                              .loop_duration = 10s,
+                              .is_standby = true};
+  const SuccessionResult result = simulate_succession({{primary, standby}, 36s});
+  std::set<SegmentNumber> epochs;
+  for (const Commit& commit : result.commits) epochs.insert(commit.descriptor.epoch);
+  EXPECT_EQ(epochs.size(), 3) << result.log;
+  EXPECT_EQ(list_digests(result), list_digests(expected)) << result.log;
+}
+
 // A viewer that has only the descriptor at the deadline must report one duration for both.
 TEST(SuccessionTest, ShortLastSegmentAndAWholeOneHaveTheSameDescriptor) {
   const auto find_commit = [](Duration input_duration) {
@@ -1061,15 +1088,23 @@ TEST(SuccessionTest, RestartOnALoopedFeedReportsWhatItOmits) {
   }
 }
 
+SuccessionResult simulate_late_standby(Duration start_time, Duration kill_time) {
+  return simulate_succession({{{.kill_time = kill_time, .input_duration = 44s},
+                               {.start_time = start_time, .lag = 5s, .input_duration = 44s, .is_standby = true}},
+                              60s});
+}
+
+// It has the stream from its first byte, or has searched the input that an early copy of a loop would have matched.
 TEST(SuccessionTest, LateStandbyIsExactSoonAfterItsStart) {
-  // It has the stream from its first byte, or the timestamps have been regular for too long to be those of a loop.
-  for (const auto& [start_time, kill_time] : {std::pair(-1000ms, 9500ms), {30'000ms, 34'500ms}}) {
-    const SuccessionResult result =
-        simulate_succession({{{.kill_time = kill_time, .input_duration = 44s},
-                              {.start_time = start_time, .lag = 5s, .input_duration = 44s, .is_standby = true}},
-                             60s});
-    expect_whole_source(result, 44s);
-  }
+  expect_whole_source(simulate_late_standby(-1s, 9500ms), 44s);
+  expect_whole_source(simulate_late_standby(20s, 34'500ms), 44s);
+}
+
+// Its input is also that of a copy that is early by the rest of a loop that has just begun.
+TEST(SuccessionTest, LateStandbyThatHasJustStartedLosesNothingAndReportsAGapFromZero) {
+  const SuccessionResult result = simulate_late_standby(30s, 34'500ms);
+  expect_all_frames(result, 44s);
+  expect_bounded_gap(result, 0s, 5s + kUnknownLag.max + 1ms);
 }
 
 TEST(SuccessionTest, TakeoverBeforeTheFirstCommitLosesNothing) {
@@ -1183,7 +1218,7 @@ TEST(SuccessionTest, StandbyThatContinuesAFileAfterItsDeadlineReportsAnError) {
 TEST(SuccessionTest, LossBeforeAnEmptyEndMarkerIsAnErrorOfTheStandbyToo) {
   const PublisherPlan standby{.kind = kPipe, .lag = 250ms, .input_duration = 12'360ms, .is_standby = true};
   const SuccessionResult result =
-      simulate_pool_pause({{.kind = kPipe, .input_duration = 12'360ms}, standby}, 12'400ms, 18'400ms);
+      simulate_pool_pause({{.kind = kPipe, .input_duration = 12'360ms}, standby}, 12'300ms, 18'400ms);
   EXPECT_EQ(sum_played_duration(result, 0), 12s);
   for (const std::size_t index : {0, 1}) EXPECT_THAT(result.exits.at(index).error, HasSubstr("lacks 1692 bytes"));
 }

@@ -98,7 +98,7 @@ class LargePoolTest : public testing::Test {
   [[nodiscard]] std::int64_t count_timely_publications(TrueTime start_time) const {
     return std::ranges::count_if(events_, [&](const NodeEvent& event) {
       const auto* published = std::get_if<PublishedEvent>(&event.event);
-      if (published == nullptr) return false;
+      if (published == nullptr || published->commit.media_size == 0) return false;
       const TrueTime ingest_time = published->commit.descriptor.ingest_time.time_since_epoch() - kStreamStartUnixTime;
       return ingest_time > start_time - 500ms && event.time - ingest_time < 2500ms;
     });

@@ -29,12 +29,14 @@ template <typename EventType>
 std::vector<int> find_source_indexes(const SimulationResult& result, NodeIndex node) {
   std::vector<int> indexes;
   for (const auto& [time, event] : result.find_events<EventType>(node)) {
-    StreamTime ingest_time;
+    Commit commit;
     if constexpr (std::is_same_v<EventType, PlayedEvent>) {
-      ingest_time = event.segment.commit.descriptor.ingest_time;
+      commit = event.segment.commit;
     } else {
-      ingest_time = event.commit.descriptor.ingest_time;
+      commit = event.commit;
     }
+    if (commit.media_size == 0) continue;  // An end marker is no segment of the source.
+    const StreamTime ingest_time = commit.descriptor.ingest_time;
     indexes.push_back(
         static_cast<int>(std::lround(to_seconds((ingest_time.time_since_epoch() - kStreamStartUnixTime) % 1h))));
   }

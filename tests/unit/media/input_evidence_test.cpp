@@ -995,15 +995,26 @@ TEST_F(UndetectableFaultTest, LossOfEarlyAudioEqualsAnIntactStreamUntilAfterTheC
   EXPECT_EQ(ingest_datagrams(datagrams).gaps.size(), 1);
 }
 
-// Expected failure: the evidence arrives 120 ms after the cut, so a longer wait would put the gap before the hole.
-TEST_F(ProvenLossTest, KnownIssueGapFollowsTheHoleOfEarlyAudioBeforeACut) {
+// A viewer whose delay exceeds a segment by 300 ms needs the segment before any datagram tells the two apart.
+TEST_F(UndetectableFaultTest, LossOfEarlyAudioEqualsAnIntactStreamBeyondAShortDeadline) {
   audio_interval = 1h;
-  for (const int audio_time_ms : {560, 920, 1280, 1640, 2000, 2360, 2720, 2920, 3120, 3320}) {
-    encode_until(audio_time_ms * 1ms);
-    send_packets(builder.build_pes(builder.audio_pid, time + clock_offset, draw_bytes(300)));
-  }
-  encode_until(5s);
-  EXPECT_NONFATAL_FAILURE(expect_gap_for_lost_datagram(2920ms), "no later range");
+  const auto encode_stream = [&](bool has_early_audio) {
+    for (const int audio_time_ms : {600, 960, 1320, 1680, 2040, 2400, 2760, 2960, 3320, 3680}) {
+      encode_until(audio_time_ms * 1ms);
+      if (has_early_audio || audio_time_ms != 2960)
+        send_packets(builder.build_pes(builder.audio_pid, time + clock_offset, Bytes(300)));
+    }
+    encode_until(5s);
+  };
+  encode_stream(false);
+  expect_exact_delivery(join_datagrams(datagrams));
+  const Datagrams intact(datagrams.begin(), find_datagram(3320ms));
+  restart_encoder();
+
+  encode_stream(true);
+  datagrams.erase(find_datagram(2960ms));
+  EXPECT_TRUE(Datagrams(datagrams.begin(), find_datagram(3320ms)) == intact);
+  EXPECT_EQ(ingest_datagrams(datagrams).gaps.size(), 1);
 }
 
 TEST_F(UndetectableFaultTest, LossOfWholePicturesEqualsAnIntactStreamWithASplice) {

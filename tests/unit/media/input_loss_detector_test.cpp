@@ -187,10 +187,10 @@ TEST_F(HiddenLossTest, LossOfABurstEqualsAnIntactStreamUntilItsPesPacketEndsAndI
   EXPECT_TRUE(replay_runs(true).damaged_indexes.empty());
 }
 
-// Expected failure: without a pause, nothing holds the packets after the loss until their PES packet ends.
-TEST_F(HiddenLossTest, KnownIssueGapFollowsTheHoleOfABurstWithinAnInterleavedPesPacket) {
+TEST_F(HiddenLossTest, GapCoversTheHoleOfABurstWithinAnInterleavedPesPacket) {
   send_audio(165, true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(recorder.segments.at(1).duration, 680ms), "duration");
+  // The PES packet begins after the frame at 1,600 ms, and the hole follows the next frame.
+  EXPECT_EQ(recorder.segments.at(1).duration, 640ms);
 }
 
 TEST_F(HiddenLossTest, PcrOfAConstantRateMultiplexShowsALossWithinAFrame) {

@@ -159,7 +159,6 @@ class ModelStandby {
         if (lock->alignments.empty()) lock.reset();
       }
       context.previous_offset = commit.offset > 0 ? std::optional(commit.offset - kSegmentSize) : std::nullopt;
-      context.regular_duration = commit.flags.has_irregular_timestamps ? 0s : context.regular_duration + 1s;
       context.is_looping = is_looping_ && mutation_ != kClosestMatch;
       context.max_lag = limit_lag(lags.max, result);
       lock = update_lock(lock, commit, result, context);
