@@ -109,7 +109,7 @@ std::vector<PartAssembler> ViewerFetcher::extract_segment(TimePoint now, Segment
     PartAssembler& assembler = download->get_part(index).assembler;
     if (!assembler.get_part()) std::swap(parts[index], assembler);
   }
-  remove_segment(now, segment);
+  discard_segment(now, segment);
   return parts;
 }
 

@@ -25,7 +25,9 @@ class ViewerFetcher final : public Fetcher {
   // Like add_segment. The ingest time of the first byte, which may be a prediction, schedules the early fetch.
   void schedule_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time);
   void remove_segment(TimePoint now, SegmentNumber segment) override;
-  // Like remove_segment. Returns the incomplete parts by index, and empty assemblers for the complete ones.
+  // Removes a segment that does not exist or that another replaces. Unlike remove_segment, it counts as no skip.
+  void discard_segment(TimePoint now, SegmentNumber segment) { Fetcher::remove_segment(now, segment); }
+  // Like discard_segment. Returns the incomplete parts by index, and empty assemblers for the complete ones.
   std::vector<PartAssembler> extract_segment(TimePoint now, SegmentNumber segment);
   // Treats the part of an added `segment` at the index of `part` as complete. `part` may have another segment number.
   void supply_part(TimePoint now, SegmentNumber segment, const PartPointer& part);

@@ -56,7 +56,7 @@ void PartReuse::revoke_wrong_parts(TimePoint now, TimelineEntry& entry) {
   // The segment may have fewer parts than were reused, and a null part after its last would keep it incomplete.
   while (!entry.parts.empty() && !entry.parts.back()) entry.parts.pop_back();
   entry.can_reuse_parts = false;
-  fetcher_.remove_segment(now, entry.segment);
+  fetcher_.discard_segment(now, entry.segment);
 }
 
 void PartReuse::reuse_parts(TimePoint now, TimelineEntry& entry) {

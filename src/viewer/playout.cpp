@@ -210,7 +210,7 @@ void Playout::update_downloads(TimePoint now) {
     const bool is_in_next_stream = end != nullptr && entry.segment > end->last_segment;
     if (entry.is_replaced || deadline <= now || (!is_in_next_stream && reporter_.has_passed(entry))) continue;
     if (entry.learn_time == kNever && entry.segment == announced_end_.last_segment + 1) {
-      fetcher_.remove_segment(now, entry.segment);
+      fetcher_.discard_segment(now, entry.segment);
       continue;
     }
     // A standing request for the next segment would compete with one that has yet to start.

@@ -137,7 +137,7 @@ TimelineEntry& PlayoutTimeline::insert_entry(SegmentNumber segment, SegmentNumbe
 void PlayoutTimeline::update_entries(TimePoint now) {
   std::erase_if(entries_, [&](const TimelineEntry& entry) {
     const bool is_obsolete = entry.learn_time == kNever && entry.segment < newest_.segment;
-    if (is_obsolete) fetcher_.remove_segment(now, entry.segment);
+    if (is_obsolete) fetcher_.discard_segment(now, entry.segment);
     return is_obsolete;
   });
   insert_entry(newest_.segment + 1, newest_.epoch);

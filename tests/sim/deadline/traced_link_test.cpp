@@ -9,11 +9,13 @@ namespace braidcast {
 namespace {
 
 // Each viewer meets the trace at another phase of the segments.
-Report simulate_trace(const std::string& trace, int duration_s, std::string_view viewer_keys = "rtt_ms = 50") {
+Report simulate_trace(const std::string& trace, int duration_s, std::string_view viewer_keys = "rtt_ms = 50",
+                      std::string_view scenario_keys = "") {
   Scenario scenario = parse_scenario(fmt::format(R"(duration_s = {}
       seeders = [{{name = "edge", count = 8, upload_cap_mbps = 1000}}]
-      viewers = [{{name = "home", count = 10, downlink_trace = "trace", trace_offset_s = [0, 1], {}}}])",
-                                                 duration_s, viewer_keys));
+      viewers = [{{name = "home", count = 10, downlink_trace = "trace", trace_offset_s = [0, 1], {}}}]
+      {})",
+                                                 duration_s, viewer_keys, scenario_keys));
   scenario.traces = parse_trace_files({{"trace", trace}});
   Report report = run_simulation(World(std::move(scenario)));
   EXPECT_TRUE(check_report(report));
@@ -55,6 +57,19 @@ std::int64_t count_avoidable_skips(const char* trace) {
 
 TEST(TracedLinkTest, FadeThatTheLiveDelayAbsorbsCostsNoSegment) {
   EXPECT_EQ(count_avoidable_skips("0 20\n11 3\n17 20"), 0);
+}
+
+// In a fade, a segment without a keyframe is fetched only if its predecessor was not skipped. The viewer also removes
+// the segment that it predicted after the last, and one that a successor replaces. Neither is a skip.
+TEST(TracedLinkTest, FadeAtTheEndOfTheStreamOrAtATakeoverCostsNoSegment) {
+  constexpr std::string_view kViewerKeys = "rtt_ms = 50, loss_percent = 1, releases_early = true";
+  const Report end_report = simulate_trace("0 20\n8 3\n30 20", 10, kViewerKeys, "stream = {keyframe_interval_s = 2}");
+  EXPECT_EQ(end_report.total.skipped_segments, 0);
+  const Report takeover_report = simulate_trace("0 20\n7 3\n11 20\n40 20", 16, kViewerKeys, R"(
+      stream = {keyframe_interval_s = 2}
+      publisher = {standby = true}
+      faults = [{at_s = 8.4, action = "kill", target = "publisher"}])");
+  EXPECT_EQ(takeover_report.total.skipped_segments, 0);
 }
 
 // Expected failure: duplicates and the answers to polls take a part of the link until the viewer has seen its queue.
