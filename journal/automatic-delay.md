@@ -57,6 +57,18 @@ The checker holds each viewer to its reported delay, for plays and for reports o
   50 ms before it presented it. Chromium's audio renderer seems to ask for more buffer after each underflow. Two runs on the clean link were frozen for
   3.9 and 3.1% of the time, with medians of 556 and 611 ms. With segments released as soon as they are complete, three runs were frozen for 0, 0 and 0.25%.
 
+## The reason of a takeover's skips
+
+A viewer that learned of a segment only after its deadline called it `late`, which `audience-report` takes for a slow device. At a short delay, a takeover
+causes just that. The reason is now `unpublished` if the publisher took more time after the ingest than it left to the viewer. Simulated with 100 ms segments and five viewers:
+
+| evidence | wrong reasons, of 15 skips |
+| --- | --- |
+| none | 15 |
+| the segment's own commit | 6: a viewer that is past the deadline never asks for that commit |
+| or the next known commit | 6: it has none yet |
+| or an earlier commit of the epoch, since segments are published in order | 0 |
+
 ## Open
 
 - One of two runs with 100 ms segments had a median of 755 ms, where the target is 550. It was not traced, and the machine was busy.

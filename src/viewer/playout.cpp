@@ -57,6 +57,20 @@ Duration compute_burst_lead(std::span<const TimelineEntry> entries) {
   return lead > 0s && first.is_complete() ? lead : 0s;
 }
 
+// Whether the publisher took more time after the ingest than it left until `deadline`, as in a takeover. Segments are
+// published in order, so an earlier commit of the epoch also shows that.
+bool is_published_late(const TimelineEntry& entry, const Subscription& subscription, TimePoint deadline) {
+  const auto shows_delay = [&](const Commit& commit) {
+    if (commit.descriptor.epoch != entry.epoch || commit.descriptor.segment > entry.segment) return false;
+    const TimePoint commit_time =
+        TimePoint{commit.descriptor.ingest_time.time_since_epoch() - entry.clock_offset.value()} +
+        commit.ingest_duration + commit.commit_delay;
+    return commit.commit_delay > std::max<Duration>(deadline - commit_time, 0s);
+  };
+  return entry.clock_offset &&
+         (entry.commit ? shows_delay(*entry.commit) : std::ranges::any_of(subscription.recent_commits, shows_delay));
+}
+
 }  // namespace
 
 void Playout::resume_from_cursor(const PlaybackCursor& cursor) {
@@ -392,6 +406,8 @@ SkipReason Playout::find_skip_reason() const {
   const std::span<const TimelineEntry> entries = timeline_.get_stream_entries();
   if (is_unused_number(entries, timeline_.get_newest())) return SkipReason::kUnpublished;
   const TimelineEntry& entry = entries.front();
+  if (is_published_late(entry, fetcher_.get_state().subscription, schedule_.compute_deadline(entry.local_ingest_time)))
+    return SkipReason::kUnpublished;
   const Download* download = fetcher_.find_segment(entry.segment);
   if (entry.is_complete() || (download == nullptr && !entry.is_replaced)) return SkipReason::kLate;
   if (download != nullptr && download->is_abandoned) return download->abandonment_reason;

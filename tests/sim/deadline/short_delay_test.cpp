@@ -123,6 +123,18 @@ TEST(ShortDelayTest, LastSegmentDoesNotWaitForAStandby) {
   EXPECT_EQ(simulate_scenario(scenario + kStandby).report.total.skipped_segments, 0);
 }
 
+// The reason `late` would make `audience-report` blame the fan's device.
+TEST(ShortDelayTest, SegmentsThatATakeoverPublishesTooLateAreReportedAsUnpublished) {
+  const std::string scenario = make_scenario(R"(segment_duration_ms = 100, live_delay_ms = "auto")", "rtt_ms = 30",
+                                             R"({at_s = 18.4, action = "kill", target = "publisher"})", 22);
+  const SimulationResult result =
+      simulate_scenario(scenario + "\npublisher = {standby = true, standby_offset_ms = -300}");
+  const auto skips = result.find_events<SkippedEvent>(result.world.get_viewers().begin);
+  ASSERT_FALSE(skips.empty());
+  EXPECT_EQ(skips.front().second.reason, SkipReason::kUnpublished);
+  for (const auto& [time, skip] : skips) EXPECT_NE(skip.reason, SkipReason::kLate);
+}
+
 TEST(ShortDelayTest, CheckerHoldsAViewerToTheDelayThatItHasReported) {
   const std::string scenario = make_scenario(kAutomaticStream, "rtt_ms = 30");
   const auto report_half = [](LiveDelayEvent event) {
