@@ -1,7 +1,9 @@
 # The entry points for users and CI. Each installs the Debian packages that it needs.
 JOBS ?= $(shell nproc)
 # Most end-to-end tests wait in real time, but each has a dozen processes.
-E2E_JOBS ?= $(shell echo $$(( $(JOBS) < 12 ? 3 : $(JOBS) / 4 )))
+E2E_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 3 : $(JOBS) * 3 / 8 )))
+# An exclusive test needs two cores of its own. With 0, pytest runs them in turn.
+EXCLUSIVE_JOBS ?= $(shell echo $$(( $(JOBS) / 8 )))
 FUZZ_SECONDS ?= 10
 
 # Lets clones in different directories share the compiler cache.
@@ -41,7 +43,7 @@ test: compile-release browser
 	npm ci --prefer-offline --ignore-scripts --no-audit --no-fund --loglevel=error
 	$(CTEST) --test-dir build
 	/usr/bin/python3 -m pytest tests/e2e -m 'not exclusive' --numprocesses $(E2E_JOBS) --durations 10
-	/usr/bin/python3 -m pytest tests/e2e -m exclusive
+	/usr/bin/python3 -m pytest tests/e2e -m exclusive --numprocesses $(EXCLUSIVE_JOBS)
 
 lint: compile-release browser windows-example
 	scripts/lint.sh
