@@ -103,9 +103,12 @@ state, so this cause is inferred for it. A Welcome now counts too, since it ente
 | Seed 5201 | 8 | 0 of 16,019 | 961, 2,436 |
 | 5202 | 8 | 2 of 16,055, before the faults, with a process delay of 526 ms | 728, 1,691 |
 | 5203 | 8 | 20 of 16,077, all by the viewer that never started | 714, 2,047 |
-| 5204 to 5206, with that fix | 6 | See [streams.md](../docs/streams.md#a-crowd-during-the-loss-of-a-site). | |
+| 5204, with that fix | 6 | 0 of 15,950 | 808, 2,175 |
+| 5205 | 6 | 0 of 15,976 | 660, 1,939 |
+| 5206 | 6 | 44 of 15,955, with 3 `recovery` violations; processes waited up to 0.5 s for a core | 1,537, 4,518 |
+| 8101 to 8103, at a higher priority than all other work | 10 | 0 of 48,314 | See [streams.md](../docs/streams.md#a-crowd-during-the-loss-of-a-site). |
 
-Other work kept all cores busy. The real runs' medians are 90 to 400 ms above the simulated one, apart from the overloaded last; a run on an idle machine is missing.
+Other work kept all cores busy. The real runs' medians are 60 to 400 ms above the simulated one, apart from the overloaded 5206. With CPU time of their own, the last three met 2 s, one of them by only 24 ms.
 
 ## The native clients
 
