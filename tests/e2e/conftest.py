@@ -12,7 +12,7 @@ from streams import encode_sample  # noqa: E402
 
 def pytest_configure(config):
     os.environ["BRAIDCAST_ASSERTIONS"] = "1"
-    config.addinivalue_line("markers", "exclusive: needs most of two cores at times, so `make test` runs one for each 8 cores")
+    config.addinivalue_line("markers", "exclusive: needs two cores at times, so `make test` runs one per 8 cores")
 
 
 @pytest.fixture
