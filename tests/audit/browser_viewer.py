@@ -1,6 +1,6 @@
-"""Runs the browser viewer with the interface of `braidcast watch --output -`. It needs a private network namespace.
+"""Runs the browser viewer with the interface of `braidcast watch --events FILE`. It needs a private network namespace.
 
-Standard output gets what the page gives to its decoder. The exit status is 0 at the stream's end, and 1 on an error.
+A segment's event also lists the frames that the page got. The exit status is 0 at the stream's end, and 1 on an error.
 Each line of standard input names a stream to switch to. The browser accepts the certificate in $SSL_CERT_FILE.
 """
 
@@ -8,6 +8,7 @@ import argparse
 import functools
 import hashlib
 import http.server
+import io
 import json
 import os
 import pathlib
@@ -15,9 +16,12 @@ import queue
 import signal
 import socket
 import ssl
+import struct
 import subprocess
 import sys
 import threading
+
+from source_frames import compute_frame_digest, compute_picture_digest
 
 PAGE_PATH = pathlib.Path(__file__).with_name("browser_recorder.html")
 FIREFOX_PREFERENCES = {"network.dns.disabled": True, "browser.preonboarding.enabled": False}
@@ -72,15 +76,34 @@ def start_browser(kind, profile_directory, url, has_websocket):
                             env={"PATH": os.environ["PATH"], "HOME": profile_directory})
 
 
+def split_nal_units(sample):
+    reader = io.BytesIO(sample)
+    while prefix := reader.read(4):
+        yield reader.read(int.from_bytes(prefix))
+
+
+def describe_record(record):
+    """Returns event fields for a record of the worker. A frame is (digest, time in seconds, decoder configuration)."""
+    data_offset = 8 + struct.unpack_from(">I", record)[0]
+    segment, data = json.loads(record[8:data_offset]), record[data_offset:]
+
+    def describe_frames(frames, compute_digest):
+        return [(compute_digest(data[slice(*frame["data"])]), frame["time"],
+                 bytes(segment["formats"][frame["format"]]["configuration"]).hex()) for frame in frames]
+
+    return {"segment": segment["number"], "duration_ms": segment["duration_ms"], "frames": {
+        "video": describe_frames(segment["video_frames"], lambda data: compute_picture_digest(split_nal_units(data))),
+        "audio": describe_frames([frame for track in segment["audio_tracks"] for frame in track["frames"]],
+                                 compute_frame_digest)}}
+
+
 def write_messages(events_file):
     """Returns the exit status."""
     while message := messages.get():
-        line, media = message.split(b"\n", 1)
+        line, record = message.split(b"\n", 1)
         event = json.loads(line)
-        if event["event"] in ("played", "skipped", "gap", "switched"):
-            sys.stdout.buffer.write(media)
-            sys.stdout.flush()
-            print(json.dumps(event | {"decoder_input_size": len(media)}), file=events_file, flush=True)
+        if event["event"] in ("played", "skipped", "gap", "switched", "preroll", "live_delay", "programtime"):
+            print(json.dumps((describe_record(record) if record else {}) | event), file=events_file, flush=True)
         else:
             print(line.decode(), file=sys.stderr)
         if event["event"] in ("ended", "error"):

@@ -9,8 +9,10 @@ import functools
 import itertools
 import math
 
+from browser_checks import BROWSER_CHECKS
 from capture import HEADER_SIZE, MEDIA, MEDIA_PACKET_SIZE, decode_request
 from deadline_check import check_deadline
+from hls_checks import HLS_CHECKS
 from media import find_media_event, list_played_segments, locate_publications
 from media_checks import MEDIA_CHECKS, STARTUP_TIMEOUT_S
 from record import EVENT_RESOLUTION_S
@@ -19,11 +21,14 @@ from streams import check_switches, list_stream_records
 WINDOW_S = 30
 MIN_HOLDER_COUNT = 3
 RESTORATION_TIME_S = 2
+SITE_RETURN_TIME_S = 3  # Until a publisher counts a seeder that has returned, as in compute_quorum.
 SERVING_GAP_S = 2.5  # An active sender delivers media for at least every other segment.
+MAX_SKIPPED_DURATION_S = 2
 UPTAKE_TIME_S = 5
 EXPIRY_TOLERANCE_S = 2  # Expiry has a resolution of 1 s, and jobs that were accepted earlier may still be sent.
 CATCH_UP_SEGMENT_COUNT = 4
 MAX_VIEWER_MEMORY_MB = 30
+HLS_WINDOW_SIZE_MB = 26  # 48 s of the source.
 PART_DATA_PACKET_COUNT = 63
 PACKET_MEDIA_SIZE = 1168
 
@@ -83,6 +88,26 @@ def check_replication(record):
         for event in viewer.get_events("played"):
             if event["time"] < publications.get(event["segment"], event)["time"] - EVENT_RESOLUTION_S:
                 yield event["time"], f"{viewer.name}: segment {event['segment']} was played before its publication"
+
+
+def check_sites(record):
+    """A published segment has a holder outside any one site, and three while three sites have two live seeders each."""
+    seeders = [run for run in record.get_runs("seed") if run.site]
+    store_times = {(id(run), event["segment"]): event["time"] for run in seeders for event in run.get_events("stored")}
+    for segment, publication in record.get_publications().items() if seeders else []:
+        time = publication["time"]
+        if time > record.end or any(split.start <= time <= split.end + SITE_RETURN_TIME_S for split in record.splits):
+            continue
+        live_sets = [set(map(id, list_live_seeders(record, time - age_s))) for age_s in range(SITE_RETURN_TIME_S + 1)]
+        live_counts = collections.Counter(run.site for run in seeders if all(id(run) in each for each in live_sets))
+        holder_counts = collections.Counter(run.site for run in seeders if run.end > publication["ingest_time"]
+                                            and store_times.get((id(run), segment), math.inf)
+                                            <= time + EVENT_RESOLUTION_S)
+        required_count = 3 if sum(count >= 2 for count in live_counts.values()) >= 3 else int(len(live_counts) > 1)
+        is_valid = holder_counts.total() - max(holder_counts.values(), default=0) >= required_count
+        yield time, None if is_valid else (
+            f"segment {segment} was published with the holders {dict(holder_counts)}; expected {required_count} "
+            "outside each site")
 
 
 def check_holdings(record):
@@ -192,7 +217,8 @@ def check_recovery(record):
             and first_deadline <= event["ingest_time"] + viewer.live_delay_s <= min(failure.start + 10, record.end)
             and not any(gap.is_exempt and gap.includes(viewer.name, event["ingest_time"])
                         for gap in record.permitted_gaps)]
-        is_valid = len(missed_times) <= 2 and all(time <= 1 for time in missed_times)
+        is_valid = len(missed_times) <= MAX_SKIPPED_DURATION_S / record.segment_duration_s
+        is_valid &= all(time <= 1 for time in missed_times)
         yield failure.start, None if is_valid else (
             f"{viewer.name} skipped the segments ingested {[round(time, 1) for time in missed_times]} s after the "
             f"failure of {' '.join(failure.names)}")
@@ -246,8 +272,8 @@ def check_processes(record):
             problem = f"has exit status {run.exit_status}; expected {run.expected_status}"
         elif run.expected_error not in run.log:
             problem = f"did not log {run.expected_error!r}"
-        elif (run.role == "watch" and not run.is_browser
-              and run.peak_memory_mb > MAX_VIEWER_MEMORY_MB * max(1, run.live_delay_s / 12)):
+        elif run.role == "watch" and not run.is_browser and run.peak_memory_mb > (
+                MAX_VIEWER_MEMORY_MB * max(1, run.live_delay_s / 12) + HLS_WINDOW_SIZE_MB * run.serves_http):
             problem = f"used {run.peak_memory_mb:.1f} MB"
         yield min(run.end, record.end), problem and f"{run.name} {problem}"
 
@@ -281,5 +307,6 @@ def check_each_stream(check, record):
 
 CHECKS = {function.__name__.removeprefix("check_"): functools.partial(check_each_stream, function) for function in [
     *MEDIA_CHECKS, check_deadline, check_replication, check_upload_cap, check_recovery, check_corruption_response,
-    check_corruption_verdict, check_load_report, check_holdings, check_access, check_uptake, check_transport]}
+    check_corruption_verdict, check_load_report, check_holdings, check_access, check_uptake, check_transport,
+    check_sites, *BROWSER_CHECKS, *HLS_CHECKS]}
 CHECKS |= {"processes": check_processes, "confidentiality": check_confidentiality, "switches": check_switches}

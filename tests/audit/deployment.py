@@ -17,7 +17,8 @@ import time
 
 from capture import Capture
 from client import Client
-from encoder import LOOP_CLIP_NAME, Feed
+from encoder import LOOP_CLIP_NAME, Feed, start_live_encoder
+from hls_player import HTTP_PORT, ORIGIN_SECRET, record_playlists, send_request
 from media import restore_browser_output
 from network import Network
 from record import FEED_DATAGRAM_SIZE, SOURCE_BIT_RATE, SOURCE_SIZE, TS_PACKET_SIZE, Record, Run
@@ -25,6 +26,7 @@ from record import FEED_DATAGRAM_SIZE, SOURCE_BIT_RATE, SOURCE_SIZE, TS_PACKET_S
 PORT = 7000
 WEBSOCKET_PORT = 443
 MAX_NODE_COUNT = 32
+BROWSER_START_TIMEOUT_S = 60
 MONITOR_INTERVAL_S = 0.1
 MIN_RECORDED_DELAY_S = 0.02
 MIN_RECORDED_RTNL_WAIT_S = 1
@@ -82,6 +84,8 @@ class Process:
             for field in ("time", "ingest_time"):
                 if f"{field}_ms" in event:
                     event[field] = event[f"{field}_ms"] / 1000 - self.clock_offset_s
+        self.run.delay_changes, self.run.positions = map(self.run.get_events, ("live_delay", "programtime"))
+        self.run.events = [event for event in self.run.events if event["event"] not in ("live_delay", "programtime")]
 
 
 class Deployment:
@@ -92,10 +96,12 @@ class Deployment:
         self.record = Record()
         self.select_source("keyframes_1s")
         self.feeds = {}
+        self.has_live_encoder = False
         self.browser_kinds = {}  # By the names of the viewers that run in a browser.
         self.processes = []
         self.launch_settings = {}
         self.is_recording = True
+        self.has_finished = False  # Whether the publishers have exited too.
         self.keys = directory / "keys"
         subprocess.run([executable, "keygen", self.keys], check=True, capture_output=True)
         self.token_path = self.keys / "viewer.token"
@@ -168,8 +174,8 @@ class Deployment:
         if run_fields.get("is_browser"):
             command += [sys.executable, pathlib.Path(__file__).with_name("browser_viewer.py"), *arguments]
         else:
-            command += [self.executable, role, *arguments]
-        if role != "load":
+            command += [self.executable, "watch" if role == "origin" else role, *arguments]
+        if role not in ("load", "origin"):
             command += ["--events", f"{path_prefix}.events"]
         state_directory = self.directory / f"{name}.state"
         state_directory.mkdir(exist_ok=True)
@@ -196,12 +202,14 @@ class Deployment:
             input_argument.write_bytes(self.record.source)
             self.record.is_file_input = True
         else:
-            feed = self.feeds[name] = Feed(transport, self.network.get_address(name), feed_lag_s, encoder_index)
+            feed = self.feeds[name] = Feed(transport, self.network.get_address(name), feed_lag_s, encoder_index,
+                                           self.has_live_encoder)
             input_argument, feed_lag_s = feed.input_argument, feed.delay_s
         self.add_node(name, "publish", ["--key", key_path, "--listen", endpoint, "--input", input_argument, *arguments],
                       clock_offset_s, cap_mbps=1000, feed_lag_s=feed_lag_s, stream=stream)
 
-    def add_seeder(self, name, cap_mbps, *arguments):
+    def add_seeder(self, name, cap_mbps, *arguments, site=""):
+        arguments += ("--site", site) if site else ()
         if not self.record.stream_names:
             arguments += ("--publisher", ",".join(map(self.get_endpoint, self.get_names("publish"))))
         endpoint, address = self.get_endpoint(name), self.network.get_address(name)
@@ -209,32 +217,71 @@ class Deployment:
             arguments += ("--websocket-listen", f"{address}:{WEBSOCKET_PORT}", "--websocket-host", address,
                           "--tls-certificate", self.certificate_path, "--tls-key", self.directory / "tls.key")
         self.add_node(name, "seed", ["--key", self.keys / "seeder.key", "--listen", endpoint, "--upload-cap-mbps",
-                                     cap_mbps, *arguments], cap_mbps=cap_mbps)
+                                     cap_mbps, *arguments], cap_mbps=cap_mbps, site=site)
 
     def get_viewer_arguments(self, bootstrap_names, token_path=None, stream=""):
         return ["--token-file", token_path or self.token_path, *(["--stream", stream] if stream else []), "--seeders",
                 ",".join(map(self.get_endpoint, bootstrap_names))]
 
     def add_viewer(self, name, bootstrap_names, *arguments, live_delay_s=4, clock_offset_s=0, stream=""):
+        if "--live-delay-ms" not in arguments:
+            arguments += ("--live-delay-ms", live_delay_s * 1000)
         self.add_node(name, "watch", [*self.get_viewer_arguments(bootstrap_names, stream=stream), "--output", "-",
-                                      "--live-delay-ms", live_delay_s * 1000, *arguments], clock_offset_s,
-                      live_delay_s=live_delay_s, stream=stream, has_emulated_link="--emulate-link" in arguments)
+                                      *arguments], clock_offset_s, live_delay_s=live_delay_s, stream=stream,
+                      has_emulated_link="--emulate-link" in arguments or name in self.network.home_links,
+                      serves_http="--http" in arguments)
 
-    def add_browser(self, name, bootstrap_names, home_link=None, token_path=None, stream="", has_udp=True):
-        """Returns once the page has reached a seeder."""
+    def get_http_endpoint(self, name):
+        self.get_endpoint(name)
+        return f"{self.network.get_address(name)}:{HTTP_PORT}"
+
+    def add_origins(self, names, bootstrap_names, *arguments):
+        """Starts the origins of one CDN, with a recorded player for each of them and each stream."""
+        secret_path = self.directory / "cdn.secret"
+        secret_path.write_text(ORIGIN_SECRET)
+        for name in names:
+            self.add_node(name, "origin", [*self.get_viewer_arguments(bootstrap_names), "--cdn-secret-file",
+                                           secret_path, "--cdn-origin", self.get_http_endpoint(name), *arguments])
+        self.add_hls_players(names)
+
+    def start_cdn(self, origin_names):
+        """Runs nginx with the first configuration of docs/cdn.md, and returns the URL of its playlist."""
+        document = (pathlib.Path(__file__).parents[2] / "docs/cdn.md").read_text()
+        settings = re.search(r"```nginx\n(.*?)```", document, re.DOTALL)[1]
+        for old, new in [("/var/cache/braidcast", self.directory / "cache"), ("SECRET", ORIGIN_SECRET),
+                         *zip(["origin1:8081", "origin2:8081"], map(self.get_http_endpoint, origin_names))]:
+            settings = settings.replace(old, str(new))
+        path = self.directory / "nginx.conf"
+        path.write_text(f"user root; daemon off; pid nginx.pid; events {{}} http {{ access_log off; {settings} }}")
+        self.get_endpoint("cdn")
+        subprocess.Popen([*self.network.get_command_prefix("cdn"), "nginx", "-p", self.directory, "-c", path, "-e",
+                          self.directory / "nginx.log"])
+        return f"http://{self.network.get_address('cdn')}/stream.m3u8"
+
+    def add_hls_players(self, server_names):
+        self.record.hls_groups.append(tuple(server_names))
+        for name in server_names:
+            for stream in self.record.stream_names or [""]:
+                start_thread(record_playlists, self, name, stream)
+
+    def add_browser(self, name, bootstrap_names, home_link=None, token_path=None, stream="", has_udp=True,
+                    config_arguments=(), role="watch"):
+        """Returns once the page has reached a seeder, or in the role "hls_page", its fallback."""
         self.network.add_node(name, home_link)
         if not has_udp:
             self.network.set_udp_block([name], True)
         websocket_arguments = self.get_websocket_arguments(bootstrap_names) if self.certificate_path else []
         config = subprocess.check_output([self.executable, "page-config", "--key", self.keys / "seeder.key",
                                           "--seeders", ",".join(map(self.get_endpoint, bootstrap_names)),
-                                          *websocket_arguments], text=True)
-        self.add_node(name, "watch", [self.browser_kinds[name], "--config", config, "--token-file",
-                                      token_path or self.token_path, "--browser-directory",
-                                      self.executable.with_name(BROWSER_DIRECTORY_NAME), "--stream", stream],
+                                          *websocket_arguments, *config_arguments], text=True)
+        self.add_node(name, role, [self.browser_kinds[name], "--config", config, "--token-file",
+                                   token_path or self.token_path, "--browser-directory",
+                                   self.executable.with_name(BROWSER_DIRECTORY_NAME), "--stream", stream],
                       is_browser=True, stream=stream, has_emulated_link=bool(home_link))
         log_path = pathlib.Path(f"{self.get_process(name).path_prefix}.log")
         while not re.search(r'"state":"(?!connecting|no_seeder)', log_path.read_text()):
+            if time.time() > self.get_process(name).run.start + BROWSER_START_TIMEOUT_S:
+                raise TimeoutError(f"{name} reached no seeder in {BROWSER_START_TIMEOUT_S} s; see {log_path}")
             time.sleep(MONITOR_INTERVAL_S)
         # The viewer joins with the page's first event, not with the browser's launch.
         self.get_process(name).run.start = int(re.search(r'"time_ms":(\d+)', log_path.read_text())[1]) / 1000
@@ -243,7 +290,10 @@ class Deployment:
 
     def switch_stream(self, name, stream):
         self.record.switches.append((name, stream))
-        os.write(self.get_process(name).popen.stdin.fileno(), f"{stream}\n".encode())
+        if name in self.browser_kinds:
+            os.write(self.get_process(name).popen.stdin.fileno(), f"{stream}\n".encode())
+        else:
+            send_request(self.network.get_address(name), "POST", f"/switch?stream={stream}")
 
     def add_load(self, viewer_count, *arguments, stream=""):
         self.add_node("load", "load", [*self.get_viewer_arguments(self.get_names("seed")[1:3], stream=stream),
@@ -288,8 +338,18 @@ class Deployment:
                    self.keys / "viewer.token"]
         return subprocess.Popen(map(str, command))
 
+    def record_live_feed(self):
+        """The encoder sends to the publishers by itself, and its copy to the harness becomes the source."""
+        pipe = start_live_encoder([feed.output_url for feed in self.feeds.values()])
+        source = self.record.source = bytearray()
+        while (payload := pipe.read(FEED_DATAGRAM_SIZE)) and not self.has_finished:
+            self.record.feed_times.append(time.time())
+            source += payload
+
     def send_feed(self):
         """Sends the constant-rate source in real time, to every publisher, each after its feed lag."""
+        if self.has_live_encoder:
+            return self.record_live_feed()
         record, start_time = self.record, time.monotonic()
         size = min(len(record.source), SOURCE_SIZE)
         for offset in range(0, size, FEED_DATAGRAM_SIZE):
@@ -336,17 +396,18 @@ class Deployment:
         self.record.end = time.time()
         self.is_recording = False
         self.monitor.join()
-        for roles in (("watch", "load"), ("publish", "seed")):
+        for roles in (("watch", "hls_page", "load", "origin"), ("publish", "seed")):
             popens = [process.popen for process in self.processes if process.run.role in roles]
             for popen in popens:
                 popen.send_signal(signal.SIGTERM)
             for popen in popens:
                 popen.wait(timeout=15)
+        self.has_finished = True
+        self.record.source = bytes(self.record.source)
         self.record.datagrams, self.record.media_samples = self.capture.stop_capture(self.network.names)
         for process in self.processes:
             process.read_files()
             if process.run.is_browser:
-                process.run.decoder_input = process.run.output
                 restore_browser_output(self.record, process.run)
         if "load" in self.launch_settings:
             self.record.load_report = json.loads((self.directory / "load.json").read_text())

@@ -14,6 +14,9 @@ FEED_PORT = 5000
 NULL_PID = 0x1FFF
 RTP_VERSION_AND_TYPE = 0x8021  # Version 2, with MPEG-TS.
 SRT_LATENCY_S = 0.12
+INPUT_OPTIONS = f"-f lavfi -i testsrc2=size=480x270:rate={FRAME_RATE} -f lavfi -i anoisesrc=seed=1"
+RATE_OPTIONS = "-vf noise=alls=20:allf=t -c:v libx264 -sc_threshold 0 -b:v 3600k -maxrate 3600k -bufsize 400k"
+AAC_OPTIONS = "-c:a aac -aac_coder fast -ac 2 -b:a 320k"  # Browsers do not play MPEG audio Layer II.
 # All show the same pictures. The last has other bytes, timestamps and keyframe times.
 ENCODER_OPTIONS = {"keyframes_1s": "-g 25", "keyframes_2s": "-g 50",
                    "independent_2s": "-g 50 -force_key_frames 0.68 -aq-mode 2 -output_ts_offset 1000"}
@@ -22,19 +25,26 @@ LOOP_DURATION_S = 7
 
 
 def encode_clip(path, duration_s, options):
-    subprocess.run(
-        f"ffmpeg -nostdin -loglevel error -y -f lavfi -i testsrc2=size=480x270:rate={FRAME_RATE} -f lavfi "
-        f"-i anoisesrc=seed=1 -t {duration_s} -vf noise=alls=20:allf=t -c:v libx264 -threads 2 -preset ultrafast "
-        f"{options} -sc_threshold 0 -b:v 3600k -maxrate 3600k -bufsize 400k -c:a mp2 "
-        f"-muxrate {SOURCE_BIT_RATE}".split() + [path], check=True)
+    subprocess.run(f"ffmpeg -nostdin -loglevel error -y {INPUT_OPTIONS} -t {duration_s} {RATE_OPTIONS} -threads 2 "
+                   f"-preset ultrafast {options} -muxrate {SOURCE_BIT_RATE}".split() + [path], check=True)
+
+
+def start_live_encoder(output_urls):
+    """Encodes in real time with B-frames, and sends the same bytes to each URL and to the returned pipe."""
+    outputs = "|".join(f"[f=mpegts:muxrate={SOURCE_BIT_RATE}:flush_packets=1:onfail=ignore]{url}"
+                       for url in ["pipe:1", *output_urls])
+    command = (f"ffmpeg -nostdin -loglevel fatal {INPUT_OPTIONS.replace('-f lavfi', '-re -f lavfi')} -map 0 -map 1 "
+               f"{RATE_OPTIONS} -threads 1 -preset superfast -g 50 {AAC_OPTIONS} -f tee {outputs}")
+    return subprocess.Popen(command.split(), stdout=subprocess.PIPE).stdout
 
 
 def encode_sources(directory):
     def encode_source(name):
-        encode_clip(directory / f"{name}.ts", SOURCE_SIZE * 8 / SOURCE_BIT_RATE + 1, ENCODER_OPTIONS[name])
+        encode_clip(directory / f"{name}.ts", SOURCE_SIZE * 8 / SOURCE_BIT_RATE + 1,
+                    f"{ENCODER_OPTIONS[name]} {AAC_OPTIONS}")
         os.truncate(directory / f"{name}.ts", SOURCE_SIZE)
 
-    encode_clip(directory / LOOP_CLIP_NAME, LOOP_DURATION_S, ENCODER_OPTIONS["keyframes_1s"])
+    encode_clip(directory / LOOP_CLIP_NAME, LOOP_DURATION_S, f"{ENCODER_OPTIONS['keyframes_1s']} -c:a mp2")
     with concurrent.futures.ThreadPoolExecutor() as executor:
         list(executor.map(encode_source, ENCODER_OPTIONS))
 
@@ -53,7 +63,7 @@ def has_only_null_packets(payload):
 class Feed:
     """One publisher's connection to its encoder. `state` is "media", "lost" or "filler"."""
 
-    def __init__(self, transport, address, lag_s, encoder_index):
+    def __init__(self, transport, address, lag_s, encoder_index, has_live_encoder):
         self.transport, self.lag_s, self.encoder_index = transport, lag_s, encoder_index
         self.destination = (address, FEED_PORT)
         self.state = "media"
@@ -64,7 +74,8 @@ class Feed:
         self.input_argument = {"udp": f"udp://{address}:{FEED_PORT}", "srt": f"srt://0.0.0.0:{FEED_PORT}",
                                "rtp": f"rtp://{address}:{FEED_PORT}", "pipe": "-"}[transport]
         self.delay_s = lag_s + (SRT_LATENCY_S if transport == "srt" else 0)
-        if transport == "srt":
+        self.output_url = f"{transport}://{address}:{FEED_PORT}?pkt_size={FEED_DATAGRAM_SIZE}"  # Of a live encoder.
+        if transport == "srt" and not has_live_encoder:
             self.destination = (f"127.0.{address.split('.')[2]}.1", FEED_PORT)
             subprocess.Popen(["srt-live-transmit", "-q", "-loglevel:fatal", "udp://%s:%d" % self.destination,
                               f"srt://{address}:{FEED_PORT}?peeridletimeo=2000&conntimeo=500"])

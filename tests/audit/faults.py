@@ -52,8 +52,9 @@ class FaultInjector:
         """Permits the loss of media that is not yet played at the start, until RESUMPTION_TIME_S after the end."""
         start = time.time() - (LIVE_DELAY_S if viewer_names else 2 * SEGMENT_DURATION_S)
         yield
-        self.record.permitted_gaps.append(PermittedGap(tuple(viewer_names or self.deployment.get_names("watch")), start,
-                                                       time.time() + RESUMPTION_TIME_S, max_duration_s, is_exempt))
+        names = viewer_names or self.deployment.get_names("watch") + self.deployment.get_names("origin")
+        self.record.permitted_gaps.append(
+            PermittedGap(tuple(names), start, time.time() + RESUMPTION_TIME_S, max_duration_s, is_exempt))
 
     def exempt_segments(self, start, end, viewer_names=None):
         """Exempts the segments whose ingest starts in this period from `recovery`."""
@@ -158,6 +159,11 @@ class FaultInjector:
             for name in names:
                 self.deployment.get_process(name).reading_event.set()
         self.log_fault("resume the player")
+
+    def change_links(self, names, **settings):
+        self.log_fault(f"set {settings} on the links of", names)
+        for name in names:
+            self.deployment.network.change_link(name, **settings)
 
     def change_address(self, name):
         self.log_fault("change the address of", [name])

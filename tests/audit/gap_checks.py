@@ -26,6 +26,7 @@ def compute_max_width_s(record, gap):
     lag_s = max(run.feed_lag_s for run in record.runs)
     # Equal bytes may be another iteration of a loop. Beyond the tolerance, that may be in either direction.
     lag_s += MAX_COPY_LAG_S * (bool(record.loop_size) + (lag_s > DATING_TOLERANCE_S))
+    lag_s += MAX_COPY_LAG_S * record.has_unrelated_feeds  # The other feed may be an early copy.
     stall_s = sum(second - first for first, second in itertools.pairwise(record.feed_times)
                   if second - first > GAP_TOLERANCE_S and first <= end and start <= second)
     return 2 * GAP_TOLERANCE_S + break_count * (2 * DATING_TOLERANCE_S + lag_s) + stall_s

@@ -2,96 +2,26 @@
 
 import bisect
 import collections
-import io
 import itertools
 
-from record import EPOCH_DISTANCE, FEED_DATAGRAM_SIZE, SOURCE_SIZE, TS_PACKET_SIZE, compute_media_time
+from record import EPOCH_DISTANCE, FEED_DATAGRAM_SIZE, SOURCE_SIZE, compute_media_time
 
 GAP_TOLERANCE_S = 0.1
-VIDEO_PID, AUDIO_PID = 0x100, 0x101  # ffmpeg's defaults.
 
 # `output_end` is its end offset in the player's input. `reports` are the skip reports up to the next played segment.
 PlayedSegment = collections.namedtuple("PlayedSegment", "event offset start_s end_s output_end reports")
 # What lies between two played segments. Its duration is 0 if nothing is missing, and negative if media is repeated.
 # `event` is the viewer's `gap` event, or None.
 Gap = collections.namedtuple("Gap", "time duration_s changes_encoder reports event")
-SLICE_TYPES = (1, 5)  # Of H.264 NAL units.
-
-
-def extract_payload(stream, pid):
-    """Returns the elementary stream of `pid`, without TS and PES headers."""
-    chunks = []
-    for offset in range(0, len(stream), TS_PACKET_SIZE):
-        packet = stream[offset:offset + TS_PACKET_SIZE]
-        if int.from_bytes(packet[1:3]) & 0x1FFF == pid and packet[3] & 0x10:
-            payload = packet[5 + packet[4] if packet[3] & 0x20 else 4:]
-            chunks.append(payload[9 + payload[8]:] if packet[1] & 0x40 else payload)
-    return b"".join(chunks)
-
-
-def split_decoder_input(content, frame_sizes):
-    """Returns the slices of the video, and the frames of the audio. A video frame's NAL units have size prefixes."""
-    reader = io.BytesIO(content)
-    video_frames, audio_frames = ([reader.read(size) for size in sizes] for sizes in frame_sizes)
-    video, units = io.BytesIO(b"".join(video_frames)), []
-    while prefix := video.read(4):
-        units.append(video.read(int.from_bytes(prefix)))
-    return [unit for unit in units if not unit or unit[0] & 0x1F in SLICE_TYPES], audio_frames
-
-
-def list_slices(stream):
-    units = [unit.rstrip(b"\0") for unit in extract_payload(stream, VIDEO_PID).split(b"\0\0\1")[1:]]
-    return [unit for unit in units if unit[0] & 0x1F in SLICE_TYPES]
-
-
-def match_slices(expected_slices, slices):
-    """Returns the slices that the decoder has yet to get, or None unless it got all others in order.
-
-    Only the next PES packet ends a picture, so a segment's last one may follow with the next segment.
-    """
-    rest = expected_slices[len(slices):]
-    picture_count = sum(unit[1] >> 7 for unit in rest)  # The bit is set if first_mb_in_slice is 0.
-    is_prefix = [unit.rstrip(b"\0") for unit in slices] == expected_slices[:len(slices)]
-    return rest if is_prefix and picture_count <= 1 else None
-
-
-def has_source_audio(source, offsets, audio_frames):
-    """Whether the frames are from `offsets` of the source, in order. The first may begin in the previous segment."""
-    audio, position = extract_payload(source[max(offsets.start - len(offsets), 0):offsets.stop], AUDIO_PID), 0
-    for frame in audio_frames:
-        if (position := audio.find(frame, position)) < 0:
-            return False
-        position += len(frame)
-    return True
 
 
 def restore_browser_output(record, viewer):
-    """Replaces each segment of a browser's output by the source bytes with its hash, if the decoder got their frames.
-
-    Any other segment fails `integrity`.
-    """
-    chunks, input_offset, next_offset, held_slices = [], 0, 0, []
-    gap_segments = {event["segment"] for event in viewer.get_events("gap")}
+    """A page gives only each segment's hash, so its output is the source bytes with that hash, or else zeros."""
+    chunks, next_offset = [], 0
     for event in viewer.get_events("played"):
-        content = viewer.decoder_input[input_offset:input_offset + event["decoder_input_size"]]
-        input_offset += len(content)
-        if (offset := record.find_source_offset(event | {"ingest_time": event["time"] - viewer.live_delay_s},
-                                                next_offset)) is not None:
-            slices, audio_frames = split_decoder_input(content, event["frame_sizes"])
-            if not chunks:  # Preroll may precede the first played segment.
-                held_slices = list_slices(record.source[max(offset - event["size_bytes"], 0):offset])[-1:]
-            elif offset != next_offset:
-                held_slices = []
-            next_offset = offset + event["size_bytes"]
-            own_slices = list_slices(record.source[offset:next_offset])
-            rest = match_slices((held_slices or []) + own_slices, slices)
-            # At a start or a reported gap, the page gets the held picture apart from these frames, or not at all.
-            if rest is None and (not chunks or event["segment"] in gap_segments):
-                rest = match_slices(own_slices, slices)
-            held_slices = rest
-            if rest is not None and has_source_audio(record.source, range(offset, next_offset), audio_frames):
-                content = record.source[offset:next_offset]
-        chunks.append(content)
+        offset = record.find_source_offset(event | {"ingest_time": event["time"] - viewer.live_delay_s}, next_offset)
+        next_offset = (offset or 0) + event["size_bytes"]
+        chunks.append(bytes(event["size_bytes"]) if offset is None else record.source[offset:next_offset])
     viewer.output = b"".join(chunks)
 
 

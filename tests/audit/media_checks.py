@@ -16,8 +16,6 @@ from record import EVENT_RESOLUTION_S, FILLER_PACKET, SOURCE_SIZE, compute_media
 STARTUP_TIMEOUT_S = 5
 MAX_INGEST_LAG_S = 0.25
 PLAYER_BUFFER_S = 0.2
-DECODER_BACKLOG_S = 2  # Media that a browser has not shown yet at its last event.
-MIN_DECODED_RATIO = 0.9  # A browser seeks past frames to stay at the live edge.
 
 
 def has_filler(record, run, publication):
@@ -85,7 +83,7 @@ def check_live_edge(record):
     for viewer in record.get_runs("watch"):
         for played in list_played_segments(record, viewer):
             if publication := publications.get(played.event["segment"]):
-                deadline = publication["ingest_time"] + viewer.live_delay_s
+                deadline = publication["ingest_time"] + viewer.get_live_delay(publication["ingest_time"])
                 lateness_s = find_play_time(record, viewer, played) - deadline
                 yield deadline, None if lateness_s <= EVENT_RESOLUTION_S else (
                     f"{viewer.name}: segment {played.event['segment']} reached the player {lateness_s:.3f} s late "
@@ -99,7 +97,7 @@ def check_continuity(record):
         played_ranges = [(origin + played.start_s, origin + played.end_s)
                          for played in list_played_segments(record, viewer)]
         if viewer.start > start:
-            start = viewer.start + STARTUP_TIMEOUT_S - viewer.live_delay_s
+            start = viewer.start + STARTUP_TIMEOUT_S - viewer.get_live_delay(viewer.start)
         end = min(record.end - viewer.live_delay_s - max(run.feed_lag_s for run in record.runs),
                   origin + compute_media_time(len(record.source) - 1))
         gap_totals = collections.Counter()
@@ -136,10 +134,10 @@ def check_progress(record):
 
 
 def check_stalls(record):
-    """No takeover stalls a player that buffers 200 ms."""
+    """No takeover stalls a player that buffers 200 ms. A page gets segments early, so `screen` checks it instead."""
     for viewer in record.get_runs("watch") if record.takeovers else []:
         player_delay_s = None
-        for played in list_played_segments(record, viewer):
+        for played in [] if viewer.is_browser else list_played_segments(record, viewer):
             delay_s = find_play_time(record, viewer, played) - played.start_s
             player_delay_s = player_delay_s or delay_s + PLAYER_BUFFER_S
             yield played.event["time"], None if delay_s <= player_delay_s else (
@@ -165,20 +163,6 @@ def check_frames(record):
             yield record.feed_times[0] + index / FRAME_RATE, problem
 
 
-def check_pictures(record):
-    """A browser decodes the frames that it was given."""
-    for viewer in record.get_runs("watch"):
-        if viewer.is_browser:
-            expected_count = FRAME_RATE * sum(played.end_s - played.start_s
-                                              for played in list_played_segments(record, viewer))
-            # The browser's count restarts with its decoder, after a gap.
-            counts = itertools.pairwise([0, *(event["frame_count"] for event in viewer.events)])
-            frame_count = sum(second - first if second >= first else second for first, second in counts)
-            margin = FRAME_RATE * DECODER_BACKLOG_S
-            yield record.end, None if frame_count >= MIN_DECODED_RATIO * (expected_count - margin) else (
-                f"{viewer.name} decoded {frame_count} of {expected_count:.0f} frames")
-
-
 def check_file_input(record):
     """A publisher that has read a file has published all of it when it exits."""
     for run in record.get_runs("publish"):
@@ -200,4 +184,4 @@ def check_load_count(record):
 
 
 MEDIA_CHECKS = [check_integrity, check_gap_reports, check_live_edge, check_continuity, check_stalls, check_frames,
-                check_pictures, check_file_input, check_load_count, check_progress, check_gap_bounds]
+                check_file_input, check_load_count, check_progress, check_gap_bounds]

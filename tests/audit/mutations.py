@@ -2,12 +2,14 @@
 
 import copy
 import dataclasses
+import functools
 import hashlib
 import itertools
 
+import output_mutations  # noqa: F401  It registers its mutations.
 from capture import MEDIA
 from checks import CHECKS
-from media import list_gaps, list_played_segments, restore_browser_output
+from media import list_gaps, list_played_segments
 from mutation_support import (EVENT_INDEX, MUTATIONS, get_browser, get_publication, get_viewer, register_mutation,
                               remove_plays, replace_play_by_report)
 from record import SOURCE_SIZE
@@ -55,7 +57,8 @@ def omit_report(record):
 
 @register_mutation("deadline")
 def delay_skip_report(record):
-    replace_play_by_report(record, reason="late", time=get_viewer(record).events[EVENT_INDEX]["time"] + 1.5)
+    ingest_time = record.get_publications()[get_viewer(record).events[EVENT_INDEX]["segment"]]["ingest_time"]
+    replace_play_by_report(record, reason="late", time=ingest_time + get_viewer(record).live_delay_s + 1.05)
 
 
 @register_mutation("deadline")
@@ -216,14 +219,6 @@ def report_needless_gap(record):
 @register_mutation("frames", "independent_encoders")
 def switch_encoders_between_keyframes(record):
     get_viewer(record).output += record.source[SOURCE_SIZE + 188 * 9000:SOURCE_SIZE + 188 * 10000]
-
-
-@register_mutation("integrity", "browser_seeder_faults")
-def invert_decoder_input_byte(record):
-    browser = get_browser(record)
-    browser.decoder_input = bytearray(browser.decoder_input)
-    browser.decoder_input[-1] ^= 0xFF
-    restore_browser_output(record, browser)
 
 
 @register_mutation("pictures", "browser_seeder_faults")
@@ -412,11 +407,11 @@ def list_undetected_mutations(scenario, record, check_names):
     def collect_problems(check, checked_record):
         return {problem for _, problem in CHECKS[check](checked_record) if problem}
 
-    undetected_names = []
+    undetected_names, list_original_problems = [], functools.cache(lambda check: collect_problems(check, record))
     for mutation in MUTATIONS:
         if mutation.scenario == scenario and mutation.check in check_names:
             mutated_record = dataclasses.replace(record, runs=copy.deepcopy(record.runs), datagrams=record.datagrams[:])
             mutation.function(mutated_record)
-            if collect_problems(mutation.check, mutated_record) <= collect_problems(mutation.check, record):
+            if collect_problems(mutation.check, mutated_record) <= list_original_problems(mutation.check):
                 undetected_names.append(mutation.function.__name__)
     return undetected_names

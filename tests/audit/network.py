@@ -5,7 +5,7 @@ import pathlib
 import subprocess
 import time
 
-from home_link import open_tun_device, start_home_link
+from home_link import change_home_link, open_tun_device, start_home_link
 
 
 def run_ip_commands(commands, prefix=()):
@@ -19,6 +19,7 @@ class Network:
         self.names = []
         self.namespace_holders = {}
         self.host_numbers = {}
+        self.home_links, self.home_link_processes = {}, {}
         run_ip_commands(["link set lo up"])
         pathlib.Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
 
@@ -39,7 +40,11 @@ class Network:
         run_ip_commands(["link set lo up", "link set eth0 up", f"address add {subnet}.2/24 dev eth0",
                          f"route add default via {subnet}.1"], self.get_command_prefix(name))
         if home_link:
-            start_home_link(descriptors, home_link)
+            self.home_links[name], self.home_link_processes[name] = home_link, start_home_link(descriptors, home_link)
+
+    def change_link(self, name, **settings):
+        self.home_links[name] = self.home_links[name]._replace(**settings)
+        change_home_link(self.home_link_processes[name], self.home_links[name])
 
     def get_subnet(self, name):
         return f"172.28.{self.names.index(name)}"

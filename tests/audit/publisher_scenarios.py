@@ -99,10 +99,12 @@ def run_duplicated_rtp_packets(deployment, injector):
     run_duplicated_datagrams(deployment, injector, "rtp")
 
 
-def run_independent_encoders(deployment, injector):
+def run_independent_encoders(deployment, injector, declares_delay=False):
     """Each publisher has its own encoder. A switch may cost one keyframe interval, and may corrupt no frame."""
     deployment.select_source("keyframes_2s", "independent_2s")
-    start_stream(deployment, has_standby=True, viewer_count=3, encoder_index=1)
+    deployment.record.has_unrelated_feeds = not declares_delay
+    start_stream(deployment, has_standby=True, viewer_count=3, encoder_index=1,
+                 publisher_arguments=["--feed-delay-ms", 0] * declares_delay)
     injector.sleep_for(WARM_UP_S)
     faults = injector.list_publisher_faults()
     for fault in injector.generator.sample(faults, len(faults)) + injector.generator.sample(faults, 3):
@@ -324,6 +326,7 @@ def run_late_copy(deployment, injector, is_loop=False):
 
 PUBLISHER_SCENARIOS = {
     "late_copy_of_loop": functools.partial(run_late_copy, is_loop=True),
+    "declared_independent_encoders": functools.partial(run_independent_encoders, declares_delay=True),
     **{f"takeovers_{transport}_{interval_s}s":
        functools.partial(run_takeovers, transport=transport, keyframe_interval_s=interval_s)
        for transport in ("udp", "srt", "pipe") for interval_s in (1, 2)},

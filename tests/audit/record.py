@@ -75,17 +75,25 @@ class Run:
     stream: str = ""  # Of a publisher, or the first of a viewer.
     cap_mbps: float = 0.0
     feed_lag_s: float = 0.0
-    live_delay_s: float = 4.0
+    live_delay_s: float = 4.0  # With the automatic delay, its maximum.
+    delay_changes: list = dataclasses.field(default_factory=list)  # The `live_delay` events.
+    positions: list = dataclasses.field(default_factory=list)  # A page's `programtime` events.
+    site: str = ""
     has_emulated_link: bool = False
     is_browser: bool = False
+    serves_http: bool = False
     expects_whole_source: bool = False  # To publish or to play it.
     token_expiry: float = math.inf  # From then on the viewer may get no media.
     output: bytes = b""
-    decoder_input: bytes = b""  # Of a browser, whose `output` is derived from it.
     output_times: list = dataclasses.field(default_factory=list)  # (total byte count, time of the read)
 
     def get_events(self, kind):
         return [event for event in self.events if event["event"] == kind]
+
+    def get_live_delay(self, ingest_time):
+        """An automatic delay applies to the segments that begin after its report. The first also applies earlier."""
+        changes = self.delay_changes[:1] + [event for event in self.delay_changes if event["time"] <= ingest_time]
+        return min([self.live_delay_s, *(event["live_delay_ms"] / 1000 for event in changes[-1:])])
 
 
 @dataclasses.dataclass
@@ -95,12 +103,16 @@ class Record:
     stream_names: tuple = ()  # With named streams, the source has SOURCE_SIZE bytes of each.
     switches: list = dataclasses.field(default_factory=list)  # (viewer name, stream name), as requested
     udp_periods: list = dataclasses.field(default_factory=list)  # Browsers must have left WebSocket.
+    playlists: list = dataclasses.field(default_factory=list)  # Of HLS, in the order of each server's responses.
+    hls_groups: list = dataclasses.field(default_factory=list)  # Tuples of servers, which must agree.
+    segment_duration_s: float = 1.0
     omitted_checks: tuple = ()
     secrets: list = dataclasses.field(default_factory=list)
     feed_times: list = dataclasses.field(default_factory=list)  # Send time of each FEED_DATAGRAM_SIZE bytes.
     end: float = math.inf
     is_file_input: bool = False  # A file waits for the publisher, so `feed_times` do not date its bytes.
     browser_resumption_time_s: float = None  # Set by a known failure. Otherwise a browser has the limits of `watch`.
+    has_unrelated_feeds: bool = False  # Two encoders, with neither common bytes nor a declared delay.
     has_uniform_loss: bool = False  # Whether every fault affects all viewers alike.
     runs: list = dataclasses.field(default_factory=list)
     datagrams: list = dataclasses.field(default_factory=list)  # Includes those that a partition then discards.
@@ -126,6 +138,8 @@ class Record:
     timeline: list = dataclasses.field(default_factory=list)  # (time, description of a fault)
     scheduling_delays: list = dataclasses.field(default_factory=list)  # (time, process name, seconds)
     rtnl_waits: list = dataclasses.field(default_factory=list)  # (start, end) of a wait for the kernel's RTNL lock
+    # A cache of streams.py, which dataclasses.replace does not copy.
+    stream_records: dict = dataclasses.field(default_factory=dict, init=False)
 
     def get_runs(self, role):
         """Omits the viewers that must be refused: no promise of delivery applies to them."""
@@ -145,6 +159,8 @@ class Record:
         A few packets of tables occur many times, so the first match from `hint_offset` on counts. After a
         gap, the publisher may repeat the source's PAT and PMT before the keyframe.
         """
+        if self.source.startswith(content, hint_offset):
+            return range(hint_offset, hint_offset + len(content))
         media = content.replace(FILLER_PACKET, b"")
         for start in (hint_offset, 0):
             if (offset := self.source.find(media, start)) >= 0:

@@ -11,6 +11,7 @@ import argparse
 import collections
 import concurrent.futures
 import contextlib
+import faulthandler
 import fnmatch
 import json
 import os
@@ -37,7 +38,8 @@ PRINTED_VIOLATION_COUNT = 4
 NICE_VALUE = -10
 VERDICTS = ["PASS", "FAIL", "INCONCLUSIVE"]  # By exit status.
 # A machine that withholds the CPU for longer than a viewer's play guard can fail these checks by itself.
-TIMING_CHECKS = {"deadline", "recovery", "continuity", "load_report", "stalls", "switches"}
+TIMING_CHECKS = {"deadline", "recovery", "continuity", "load_report", "stalls", "switches", "screen", "hls_delay",
+                 "hls_playback"}
 # These hold whatever the machine's speed and the links' random loss.
 CORE_CHECKS = ["integrity", "gap_reports", "gap_bounds", "progress", "processes", "confidentiality"]
 OVERLOAD_DELAY_S = 0.075
@@ -80,6 +82,7 @@ def run_scenario(arguments):
     name = arguments.inside_namespace
     # With autogroup scheduling, a nice value counts only within a session; see sched(7).
     os.setsid()
+    faulthandler.dump_traceback_later(SCENARIO_TIMEOUT_S - 5)
     with contextlib.suppress(OSError):
         pathlib.Path("/proc/self/autogroup").write_text(str(NICE_VALUE))
     directory = arguments.output_directory / name

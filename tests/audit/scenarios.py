@@ -10,9 +10,12 @@ import time
 from checks import EXPIRY_TOLERANCE_S
 from deployment import PORT
 from faults import LIVE_DELAY_S, THREE_SEGMENTS_S
+from link_scenarios import LINK_SCENARIOS
+from media_scenarios import MEDIA_SCENARIOS
 from pool import compute_min_delivery_time_s, start_stream
 from publisher_scenarios import MATCH_LINKS, PUBLISHER_SCENARIOS
 from record import Interval, PermittedGap
+from site_scenarios import SITE_SCENARIOS
 from stream_scenarios import STREAM_SCENARIOS
 from websocket_scenarios import WEBSOCKET_SCENARIOS
 
@@ -306,7 +309,7 @@ SCENARIOS = PUBLISHER_SCENARIOS | {function.__name__.removeprefix("run_"): funct
     **{behavior: functools.partial(run_corruption, behavior=behavior)
        for behavior in ["withhold_media", "replay_media", "falsify_time", "overstate_capacity",
                         "conceal_corruption"]}}
-SCENARIOS |= STREAM_SCENARIOS | WEBSOCKET_SCENARIOS
+SCENARIOS |= STREAM_SCENARIOS | WEBSOCKET_SCENARIOS | SITE_SCENARIOS | LINK_SCENARIOS | MEDIA_SCENARIOS
 SCENARIOS |= {f"browser_{name}": functools.partial(run_with_browsers, scenario=SCENARIOS[name])
               for name in ["takeovers_udp_1s", "takeovers_srt_2s", "publisher_faults", "viewer_faults", "seeder_faults",
                            "half_pool_failure", "rolling_restart", "missed_takeovers", "overload",

@@ -10,12 +10,23 @@ STREAM_NAMES = ("league/match1", "league/match2", "cup/final")
 STANDBY_NAME = "publisher3"  # Of the first stream.
 
 
-def start_streams(deployment, cap_mbps, load_viewer_count=20):
-    """Stream i has publisher i, and the viewers i and i + 3, of which the first has a lossy link."""
+def select_streams(deployment):
     deployment.select_source("keyframes_1s", "keyframes_2s", "independent_2s")
     deployment.record.stream_names = STREAM_NAMES
     deployment.token_path = deployment.issue_token("fan", deployment.keys / "issuer.key", 3600, "--streams",
                                                    "league,cup")
+
+
+def switch_streams(deployment, injector, streams):
+    """`streams` has the present stream of each viewer that switches, and is updated."""
+    for name, stream in streams.items():
+        streams[name] = injector.generator.choice([other for other in STREAM_NAMES if other != stream])
+        deployment.switch_stream(name, streams[name])
+
+
+def start_streams(deployment, cap_mbps, load_viewer_count=20):
+    """Stream i has publisher i, and the viewers i and i + 3, of which the first has a lossy link."""
+    select_streams(deployment)
     seeders = [f"seeder{index}" for index in range(8)]
     bootstrap_list = ",".join(map(deployment.get_endpoint, seeders[:3]))
     for index, name in enumerate(seeders):
@@ -61,6 +72,14 @@ def run_stream_overload(deployment, injector):
     injector.sleep_for(25)
 
 
+def switch_during_failures(deployment, injector, streams):
+    injector.sleep_for(WARM_UP_S)
+    for index in range(6):
+        with injector.kill_nodes(injector.generator.sample(deployment.get_names("seed"), index % 2)):
+            switch_streams(deployment, injector, streams)
+            injector.sleep_for(8)
+
+
 def run_browser_switches(deployment, injector):
     """Browsers on both transports switch between streams, also just after a seeder fails. No skip is permitted."""
     deployment.enable_websocket()
@@ -70,14 +89,21 @@ def run_browser_switches(deployment, injector):
     for name, stream in streams.items():
         link = HomeLink(0.05, 0.15, injector.generator.random()) if name == "switcher1" else None
         deployment.add_browser(name, seeders[:3], link, stream=stream, has_udp=name != "switcher2")
-    injector.sleep_for(WARM_UP_S)
-    for index in range(6):
-        with injector.kill_nodes(injector.generator.sample(seeders, index % 2)):
-            for name, stream in streams.items():
-                streams[name] = injector.generator.choice([other for other in STREAM_NAMES if other != stream])
-                deployment.switch_stream(name, streams[name])
-            injector.sleep_for(8)
+    switch_during_failures(deployment, injector, streams)
+
+
+def run_switches(deployment, injector):
+    """The same for `watch`, over UDP with and without loss, and over WebSocket."""
+    deployment.enable_websocket()
+    seeders = start_streams(deployment, cap_mbps=80)
+    streams = {f"switcher{index}": stream for index, stream in enumerate(STREAM_NAMES)}
+    all_arguments = [[], ["--emulate-link", "loss_percent=5,rtt_ms=150"],
+                     deployment.get_websocket_arguments(seeders[:3])]
+    for (name, stream), arguments in zip(streams.items(), all_arguments):
+        deployment.add_viewer(name, seeders[:3], "--streams", "league,cup", "--http",
+                              deployment.get_http_endpoint(name), *arguments, stream=stream)
+    switch_during_failures(deployment, injector, streams)
 
 
 STREAM_SCENARIOS = {function.__name__.removeprefix("run_"): function
-                    for function in [run_stream_faults, run_stream_overload, run_browser_switches]}
+                    for function in [run_stream_faults, run_stream_overload, run_switches, run_browser_switches]}

@@ -7,7 +7,8 @@ import itertools
 from record import SOURCE_SIZE
 
 # Those that concern only a viewer and the publications.
-VISIT_CHECKS = {"integrity", "gap_reports", "gap_bounds", "live_edge", "continuity", "stalls", "deadline", "recovery"}
+VISIT_CHECKS = {"integrity", "gap_reports", "gap_bounds", "live_edge", "continuity", "stalls", "deadline", "recovery",
+                "progress", "pictures", "browser_frames", "preroll", "screen"}
 MAX_SWITCH_TIME_S = 2  # On a link without loss.
 MAX_LOSSY_SWITCH_TIME_S = 5  # As for a join.
 DRAIN_TIME_S = 2  # For the jobs that seeders accepted before the switch.
@@ -46,6 +47,7 @@ def select_stream(record, name):
                  else datagram._replace(segment=0, job_payload=b"", newest_segment=0) for datagram in record.datagrams]
     return dataclasses.replace(
         record, stream_names=(), source=record.source[offset:offset + SOURCE_SIZE], runs=runs, datagrams=datagrams,
+        playlists=[playlist for playlist in record.playlists if playlist.stream == name],
         load_report=record.load_report if "load" in names else None,
         takeovers=[takeover for takeover in record.takeovers if takeover.names[0] in names])
 
@@ -54,7 +56,9 @@ def list_stream_records(record, check_name):
     if not record.stream_names:
         yield record
     for name in record.stream_names:
-        yield (stream_record := select_stream(record, name))
+        if name not in record.stream_records:
+            record.stream_records[name] = select_stream(record, name)
+        yield (stream_record := record.stream_records[name])
         servers = [run for run in stream_record.runs if run.role in ("publish", "seed")]
         for viewer in record.get_runs("watch") if check_name in VISIT_CHECKS else []:
             for visit in list_visits(viewer) if viewer.get_events("switched") else []:
