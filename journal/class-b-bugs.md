@@ -5,7 +5,7 @@ Version 0.3.0 had 24 recorded bugs that break a promise of time or stop a viewer
 
 | bug | state | attempt or bound |
 | --- | --- | --- |
-| The publisher returns near a deadline | Open | The checker's bound assumes that publication takes no time. It takes about 100 ms, and a pool at utilization u needs u seconds to give all viewers one segment. [Six attempts](load-shedding.md#not-solved-the-backlog-of-a-publisher) and [waiting jobs](bugs/late-publisher.md). Not attempted. |
+| The publisher returns near a deadline | Open | The checker's bound assumes that publication takes no time. It takes about 100 ms, and a pool at utilization u needs u seconds to give all viewers one segment. [Six attempts](load-shedding.md#not-solved-the-backlog-of-a-publisher) and [waiting jobs](bugs/late-publisher.md). Bound: with 400 ms left, the checker itself proves all 11 violations unavoidable. With 700 ms and a round trip of 300 ms, the seeders can send for 400 ms, and learn of no loss in the first 300. Without repairs, 436 packets at 10% loss need four copies for a 96% chance: 340 Mbit for the test's 20 viewers, where its pool carries 112. |
 | A live delay of 2 or 3 s, narrow links, and a slow stream on one | Open | [Too few repair rounds](bugs/recovery-with-few-rounds.md). |
 | Small caps | Reduced | A site's loss with caps of 25 Mbit/s [is fixed](site-loss.md#small-caps). With caps of 1 Mbit/s, eight senders deliver about 6 Mbit/s, which successive large segments need too. |
 | Most seeders' uplinks fall | Open | [Reduced earlier](bugs/recovery-with-few-rounds.md). Not attempted. |
@@ -15,8 +15,8 @@ Version 0.3.0 had 24 recorded bugs that break a promise of time or stop a viewer
 | A site's failure leaves a full pool | Reduced | [Fixed for a pool that the handshakes filled](site-loss.md). Serving by play time gained nothing at 75 to 80% of the caps. |
 | Restoration needs most of a link; a long or slow restart | Open | [Seven attempts](replication.md). Not attempted. |
 | Cut-off seeders lower the quorum | Open | Bound: the publisher observes the same silence from a failed seeder, and waiting for that one would stop the stream. |
-| A stalled output delays reports | Open | [Written bytes cannot be recalled](bugs/stalled-output.md), so a begun segment's outcome waits for its reader. Not attempted. |
-| Late reports with one seeder left | Reduced | [0 to 3 of 160 viewers](bugs/late-report-with-one-seeder-left.md). |
+| A stalled output delays reports | Open | [Written bytes cannot be recalled](bugs/stalled-output.md), so a begun segment's outcome waits for its reader. Bound: a player may start reading 1.5 s late and lose nothing, and 1 s after a deadline it looks like one that never will. Reporting a queued segment as played would be in time, but false if `watch` is then killed. |
+| Late reports with one seeder left | Fixed | [0 of 1,200 viewers](bugs/late-report-with-one-seeder-left.md). |
 | Viewers that lack CPU time | Open | [Traced](bugs/simultaneous-start-skips.md). Not attempted. |
 | An uplink queue of 5 s; an uplink for one copy | Open | Not attempted. |
 | A publisher near its CPU limit never catches up | Fixed | [It needs 6.6 s](bugs/publisher-near-its-cpu-limit.md), which an expected failure still records. |

@@ -29,7 +29,7 @@ skips follow the load: 68 to 87 with 0.3.0, 76 to 97 with 0.3.0 and caps that ar
 The scenario of `KnownIssueWindowsSpreadTheBacklogOfABusyPool` breaks `recovery` on 0 of 32 seeds with 0.3.0, and on 1 of 32 both before and
 after these changes. They moved it from seed 23 to seed 4, which the test runs. The cause was not traced.
 
-## Open: waiting viewers take the failover reserve
+## Earlier: waiting viewers take the failover reserve
 
 In `KnownIssueWaitingViewersTakeTheFailoverReserve`, an early viewer skips on some seeds. A prototype kept a new viewer waiting while
 most of the caps in its Welcomes of the last 2 s were above a utilization limit.
@@ -61,3 +61,24 @@ viewers out after a lasting drop and shed them in a burst. The median has neithe
 
 A constant bitrate gives the same reservations as before. Serving strictly by seniority would spare the early viewers the first skips too. It was not built, because
 the first 6 s of a rise cannot be told from a burst, in which the latest viewers would then skip every segment (`BurstOfTheBitrateShedsNoViewer`).
+
+## The deficits that the first shedding left
+
+After a doubling, a few viewers kept skipping with grants of 4.24 Mbit/s for a stream of 4.30. Their deficit was severe, but its timer restarted about once a second, so it never
+reached 3 s. I blamed small offers in Welcomes; ignoring those changed nothing. A seeder that lacks bytes refuses a playing viewer only within 5 s of a shedding, so that refusal
+proves that the deficit has lasted, and the viewer now asks for its rate at once.
+
+| seeds 1 to 4 | before | after |
+| --- | --- | --- |
+| Viewers that never waited, and skip 15 s or more after the rise | 4, 2, 2, 5 | 0, 1, 0, 1 |
+| Those among the 14 earliest | 2, 0, 2, 2 | none |
+| All skips of the 14 earliest | 26, 21, 25, 20 | 19, 19, 22, 16 |
+
+The last row stays an expected failure. Those segments begin 4 to 8 s after the rise. A burst of 6 s at 85% of the caps is the same until then, and needs about 36 of its 180
+segments dropped. `BurstOfTheBitrateShedsNoViewer` permits each viewer three, so the 16 latest could bear them only with a nearly perfect scheduler.
+
+## The reserve after a seeder's return
+
+While a Welcome of the last 8 s showed over 92%, a waiting viewer that has never played now asks an offering seeder again after 5 s, instead of taking its offer. That is the bound
+which the prototype above lacked. Shed viewers fell from 14, 8, 8 and 16 to none on seeds 1 to 4, and 111 to 114 played at the end instead of 115 or 116.
+The first version also delayed a viewer after a fall of the bitrate, so an offer of a second seeder now ends the wait.

@@ -37,8 +37,20 @@ Its first version measured the timeout from the latest unanswered sender. A view
 | with the two changes above | 4, 6, 1, 3 | 4 |
 | and [one reserved copy among a seeder's peers](stream-catalog.md) | 1, 0, 0, 0 | 0 |
 
-## What failed
+## Serving by play time failed
 
 In `site_loss_in_large_pool`, whose seeders have no `--site`, 3 or 4 of 1,660 viewers skip the segment that was open at the failure. They have 190 ms or more,
 and their oldest segment waits 1.3 s at a sender that serves other viewers' newer ones. I expected that serving by play time, as in a CPU backlog, would end that.
 It gave 2 skips instead of 3 there, and 2 instead of 1 with the small caps, so it is not kept. The pool is at 75%, so the 1.2 s until the takeover's segment has spread take 3.6 s to drain.
+
+## The cause of those skips
+
+Serving order was the wrong guess. A trace of one viewer showed that it had asked a single sender for 390 of the segment's 436 packets, while its three others idled. That sender
+was the first to announce the successor's epoch, so the others counted as lagging for a moment, and its share rose to the whole demand. A seeder is first because it is near the
+source, and it then copies the segment to its peers ahead of all viewers. While any sender lags, a range is now at most one second of its sender's grant.
+
+| longest range while a sender lags | skips of about 28,000, seeds 1 to 4 |
+| --- | --- |
+| unlimited | 4, 15, 13, 3 |
+| 0.5 s of the grant | 0, 0, 0, 0 |
+| 1 s, which is the usual range (kept) | 0 and 0 on seeds 2 and 3 |

@@ -31,7 +31,15 @@ On real processes, 5 of 20 viewers of a full seeder fell silent before, and none
 | A removed sender, whose offer is spent, is preferred like one that refuses. | 1 |
 | A sender's last acknowledgement counts as its answer. | 0, and 3 after unrelated changes |
 
-**Open.** Two of those three had not found the live seeder yet. A seeder that is short of CPU time is not asked for a Status. `deadline` counts only from when the viewer knows of a segment.
+**The rest** had four causes, all found in the Welcomes that single viewers received.
 
-**Tests.** In `DelayedRecordTest`: `ViewersThatTheOnlyLiveSeederRefusesKeepReporting`, `ViewersReturnToTheOnlyLiveSeederAfterItsRestart`, and the
-expected failure `KnownIssueViewersLoseTheOnlyLiveSeederOfALargerPool`.
+| change, each with the previous ones | viewers with a late report, of 800 |
+| --- | --- |
+| None | 13 |
+| Draining senders start the sweep of all candidates, as silent ones do. While nothing is published, a viewer takes even a small offer, because only a connection announces segments. | 7 |
+| A waiting viewer then polls twice a second, whether or not Welcomes arrive: the Status after each can be lost too. | 2 |
+| So does a playing viewer without a sender, whose search had backed off to a second. | 0, and 0 of 1,200 |
+
+A seeder that is short of CPU time is not asked for a Status.
+
+**Tests.** In `DelayedRecordTest`: `ViewersThatTheOnlyLiveSeederRefusesKeepReporting`, `ViewersReturnToTheOnlyLiveSeederAfterItsRestart` and `ViewersKeepTheOnlyLiveSeederOfALargerPool`.

@@ -15,7 +15,9 @@ constexpr Duration kMaxYieldDelay = 1500ms;
 constexpr int kSessionAgePerYieldDelay = 8;
 // Unlike a crowd, the viewers that have played are no more than the pool has carried, so it can read their Hellos.
 constexpr Duration kMaxReturnDelay = 700ms;
-constexpr double kMinFullUtilization = 0.8;  // Below the limits at which a seeder refuses new viewers.
+constexpr double kMinFullUtilization = 0.8;      // Below the limits at which a seeder refuses new viewers.
+constexpr double kMinReserveUtilization = 0.92;  // Above those limits, so only playing viewers take a seeder there.
+constexpr Duration kRebalancingDuration = 5s;    // In which playing viewers find and fill an idle seeder.
 // A shed viewer skips every segment, so a burst of the bitrate or a seeder's restart costs less without shedding.
 constexpr Duration kMinDeficitDuration = 20s;
 // In a severe deficit, the grants are below the stream's sustained rate. A failed seeder may return, so after a failure
@@ -50,6 +52,7 @@ void AdmissionController::add_welcome(TimePoint now, const ConnectionOffer& offe
   is_welcome_source_cpu_limited_ = welcome.load.is_cpu_limited;
   const bool is_refusal = welcome.retry_delay > 0ms;
   refusal_margin_ += is_refusal ? 1 : -1;
+  if (welcome.load.utilization > kMinReserveUtilization && !welcome.load.is_cpu_limited) reserve_use_time_ = now;
   if (is_refusal || (welcome.load.utilization > kMinFullUtilization && !welcome.load.is_draining)) {
     full_seeder_time_ = now;
     if (is_waiting()) report_cause(now);
@@ -64,9 +67,22 @@ void AdmissionController::add_welcome(TimePoint now, const ConnectionOffer& offe
     probes_.record_refusal(now);
     retry_delay_ = welcome.retry_delay;
     if (is_waiting()) schedule_retry(now);
-  } else if (offer.available_rate >= kTokenRate && offer.hello_time > waiting_start_time_) {
+  } else if (offer.available_rate >= kTokenRate && offer.hello_time > waiting_start_time_ && !defer_offer(now, offer)) {
     retry_time_ = kNever;
   }
+}
+
+// A seeder that returns must first take back the shares that have failed over, or the next failure finds no reserve.
+bool AdmissionController::defer_offer(TimePoint now, const ConnectionOffer& offer) {
+  if (!is_waiting() || senders_.get_state().subscription.has_played || now - reserve_use_time_ > 2 * kMaxRetryDelay)
+    return false;
+  // An offer of a second seeder shows that the demand has fallen.
+  if (deferred_offer_ && now < deferred_offer_->probe_time) return offer.endpoint == deferred_offer_->endpoint;
+  if (deferred_offer_ && offer.endpoint == deferred_offer_->endpoint &&
+      now - deferred_offer_->probe_time < kMaxRetryDelay)
+    return false;
+  deferred_offer_ = {offer.endpoint, now + kRebalancingDuration};
+  return true;
 }
 
 void AdmissionController::detect_shedding(TimePoint now) {
@@ -92,10 +108,14 @@ void AdmissionController::discard_offers() {
 }
 
 bool AdmissionController::check_admission(TimePoint now, bool has_playout_begun) {
-  if (!is_waiting())
+  if (!is_waiting()) {
+    if (fetcher_.get_paths().empty() && fetcher_.is_publication_stalled(now)) poll_stream_state(now);
     return fetcher_.is_playing() ? check_playing_viewer(now) : check_new_viewer(now, has_playout_begun);
+  }
   if (now >= retry_time_) {
     senders_.get_pool().send_probes(now, fetcher_, 1);
+    if (deferred_offer_ && now >= deferred_offer_->probe_time && now - deferred_offer_->probe_time < kMaxRetryDelay)
+      fetcher_.send_probe(now, deferred_offer_->endpoint, 0);
     // These apply only if no Welcome arrives.
     retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
     schedule_retry(now);
@@ -110,7 +130,8 @@ void AdmissionController::poll_stream_state(TimePoint now) {
   // A seeder that lacks CPU time drops a crowd's Hellos on purpose.
   if (is_welcome_source_cpu_limited_ && !senders_.get_state().subscription.has_played) return;
   const Duration overdue_duration = now - senders_.get_contact().get_contact_time() - kMaxStreamStateAge;
-  if (overdue_duration < 0s || now < poll_time_) return;
+  // While nothing is published, a Welcome has no news, and only the Status that follows it does. Either may be lost.
+  if ((overdue_duration < 0s && !fetcher_.is_publication_stalled(now)) || now < poll_time_) return;
   fetcher_.send_probe(now, welcome_source_, 0);
   poll_time_ = now + std::clamp(overdue_duration, kMinStreamPollInterval, kMaxRetryDelay);
 }
@@ -135,7 +156,9 @@ bool AdmissionController::check_new_viewer(TimePoint now, bool has_playout_begun
   if (!is_pool_overloaded() ||
       (has_playout_begun && std::ranges::any_of(state.subscription.downloads, is_mostly_fetched)))
     return true;
-  const bool has_offers = !state.paths.empty() || compute_available_rate(now) >= compute_demand(state);
+  // While nothing is published, only a connection announces the segments that the viewer must report.
+  const bool has_offers = !state.paths.empty() || compute_available_rate(now) >= compute_demand(state) ||
+                          fetcher_.is_publication_stalled(now);
   if (now - shortage_time_ < 4 * survey_rtt_ + 1s && (has_offers || refusal_margin_ <= 0)) return has_offers;
   start_waiting(now);
   return false;
@@ -197,8 +220,9 @@ bool AdmissionController::check_lasting_deficit(TimePoint now) {
   }
   if (has_cpu_backlog(state)) return false;
   if (lag_time_ == now) fetcher_.hold_sustained_rate();
-  // The viewer for which this one was shed has had a lasting deficit.
-  return now - shedding_time_ < kLagWindow ||
+  // The viewer for which this one was shed has had a lasting deficit. So has one for which a seeder sheds others, and
+  // only then does a seeder that lacks bytes refuse a playing viewer.
+  return now - shedding_time_ < kLagWindow || (now - refusal_time_ < kLagWindow && state.pool_delay == 0ms) ||
          (now - deficit_time_ >= min_duration && now - failure_time_ >= kSeederReturnTimeout &&
           now - lag_time_ < kLagWindow);
 }

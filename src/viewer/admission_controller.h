@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "common/random.h"
 #include "viewer/probe_scheduler.h"
 
@@ -31,6 +33,12 @@ class AdmissionController {
  private:
   enum class WaitingCause : std::uint8_t { kNone, kRestart, kFullPool };
 
+  struct DeferredOffer {
+    Endpoint endpoint;
+    TimePoint probe_time;  // From when the viewer asks for it again, and takes it.
+  };
+
+  bool defer_offer(TimePoint now, const ConnectionOffer& offer);
   bool check_new_viewer(TimePoint now, bool has_playout_begun);
   bool check_playing_viewer(TimePoint now);
   bool check_lasting_deficit(TimePoint now);
@@ -58,12 +66,14 @@ class AdmissionController {
   TimePoint refusal_time_ = kDistantPast;
   TimePoint shedding_time_ = kDistantPast;
   TimePoint full_seeder_time_ = kDistantPast;
+  TimePoint reserve_use_time_ = kDistantPast;        // When a Welcome last showed a failover reserve in use.
   TimePoint restarting_seeder_time_ = kDistantPast;  // When one last offered no rate although it was not full.
   TimePoint yield_time_ = kNever;                    // When a playing viewer starts to wait, unless it finds grants.
   TimePoint retry_time_ = kNever;
   TimePoint poll_time_ = kDistantPast;  // The earliest time of the next poll of `welcome_source_`.
   TimePoint waiting_start_time_ = kNever;
   Endpoint welcome_source_;  // Of the latest Welcome.
+  std::optional<DeferredOffer> deferred_offer_;
   bool is_welcome_source_cpu_limited_ = false;
   Duration retry_delay_ = kMaxRetryDelay / 2;
   Duration survey_rtt_{};

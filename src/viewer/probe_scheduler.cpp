@@ -72,8 +72,10 @@ void ProbeScheduler::send_probes(TimePoint now, bool is_urgent, bool needs_grant
     if (now - urgency_start_time_ < kStallSearchDuration && state.pool_delay == 0ms &&
         now > senders_.get_fetcher().get_commit_due_time())
       probe_count = kShortageProbeCount;
-    if (shortage == Shortage::kRate && senders_.find_failure_time(now) != kDistantPast &&
-        now - urgency_start_time_ < kSweepDuration)
+    const bool has_failed_sender =
+        senders_.find_failure_time(now) != kDistantPast ||
+        std::ranges::any_of(state.paths, [](const auto& path) { return path->get_status().load.is_draining; });
+    if (shortage == Shortage::kRate && has_failed_sender && now - urgency_start_time_ < kSweepDuration)
       probe_count = kSweepProbeCount;
     senders_.get_pool().send_probes(now, senders_.get_fetcher(),
                                     budget_.take_probes(now, probe_count, now - urgency_start_time_), shortage);

@@ -80,12 +80,16 @@ double compute_weight(const FetchState& state, const Path& path) {
       kInitialWeight, 1.0);
 }
 
-int compute_max_range_size(const Path& path) {
+int compute_max_range_size(const FetchState& state, const Path& path) {
   const double free_fraction = std::max<double>(1 - path.get_status().load.utilization, kMinUncommittedFraction);
   const DataRate rate =
       std::max(path.get_upload_cap() * free_fraction * kUncommittedShare, path.get_grant().get_committed_rate());
-  return static_cast<int>(
-      std::clamp<double>(rate * kMaxRangeDuration / kMaxIpPacketSize, BurstSizer::kMinBurstSize, kMaxPacketCount));
+  DataSize size = rate * kMaxRangeDuration;
+  // The first sender with a successor's segment is about to copy it to its peers, and the others follow in a moment.
+  // It therefore gets no more than its own share at once.
+  if (std::ranges::any_of(state.paths, &Path::is_lagging))
+    size = std::min(size, path.get_grant().get_committed_rate() * 1s);
+  return static_cast<int>(std::clamp<double>(size / kMaxIpPacketSize, BurstSizer::kMinBurstSize, kMaxPacketCount));
 }
 
 // The wait in the sender's queue counts as part of the round trip.
@@ -131,7 +135,7 @@ RateAllocation allocate_rates(const FetchState& state) {
         state.policy.grants ? std::min(path->get_grant().get_committed_rate(), path->get_grant().get_desired_rate())
                             : demand;
     const DataRate share_rate = std::max(std::min(granted_rate, max_rate) * weight, kMinRate);
-    senders.push_back({path, share_rate, weight < 1 ? share_rate : max_rate, compute_max_range_size(*path)});
+    senders.push_back({path, share_rate, weight < 1 ? share_rate : max_rate, compute_max_range_size(state, *path)});
     total_rate += share_rate;
   }
   // The shares follow the grants, also when those add up to more or less than the demand.

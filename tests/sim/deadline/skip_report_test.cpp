@@ -87,10 +87,9 @@ TEST(DelayedRecordTest, ViewersThatTheOnlyLiveSeederRefusesKeepReporting) {
   }
 }
 
-// Expected failure, but not a strict one: a few viewers need seconds to find the live seeder among the dead ones.
-TEST(DelayedRecordTest, KnownIssueViewersLoseTheOnlyLiveSeederOfALargerPool) {
+TEST(DelayedRecordTest, ViewersKeepTheOnlyLiveSeederOfALargerPool) {
   int late_count = 0;
-  for (int seed = 1; seed <= kSeedCount; ++seed) {
+  for (int seed = 1; seed <= 4 * kSeedCount; ++seed) {
     const SimulationResult result = simulate_scenario(fmt::format(R"(seed = {}
         duration_s = 28
         stream = {{bitrate_kbps = 1000}}
@@ -107,8 +106,7 @@ TEST(DelayedRecordTest, KnownIssueViewersLoseTheOnlyLiveSeederOfALargerPool) {
       late_count += std::ranges::adjacent_find(reports, follows_silence) != reports.end() ? 1 : 0;
     }
   }
-  ASSERT_LE(late_count, 6);
-  if (late_count > 0) GTEST_SKIP() << "expected failure: " << late_count << " viewers report late";
+  EXPECT_EQ(late_count, 0);
 }
 
 }  // namespace

@@ -41,6 +41,19 @@ TEST(SiteLossTest, BrowsersOfABusyPoolSkipNothing) {
   EXPECT_EQ(report.total.skipped_segments, 0);
 }
 
+// The first seeders with the successor's segment must copy it to the others, so no viewer may ask one for all of it.
+TEST(SiteLossTest, ViewersOfALargePoolSkipNothing) {
+  const Report report = simulate_scenario(R"(duration_s = 15
+      publisher = {standby = true, site = "near", standby_site = "distant"}
+      seeders = [{name = "near_edge", site = "near", count = 50, upload_cap_mbps = 100, rtt_ms = 2},
+                 {name = "distant_edge", site = "distant", count = 100, upload_cap_mbps = 100, rtt_ms = 40}]
+      viewers = [{name = "home", count = 1660, join_s = [2, 5], loss_percent = [0, 10], rtt_ms = [20, 220]}]
+      faults = [{at_s = 12.4, action = "kill", target = "near"}])")
+                            .report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
 // The loss of a site would remove all four.
 TEST(SiteLossTest, OutageOfTheHomeLinkOrOfThePublisherRemovesNoSite) {
   for (const char* fault_keys : {R"(action = "partition", target = "east_home", count = "all", duration_s = 1.2)",

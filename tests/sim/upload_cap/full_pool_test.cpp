@@ -86,13 +86,21 @@ TEST(FullPoolTest, RestartOfOneSeederShedsNoViewer) {
   }
 }
 
-// Expected failure: a few viewers are left with a small deficit after the first shedding.
-TEST(FullPoolTest, KnownIssueEarlyViewersSkipLongAfterARiseOfTheBitrate) {
-  Scenario scenario = make_full_pool(1, 34);
+Scenario make_bitrate_rise(int seed) {
+  Scenario scenario = make_full_pool(seed, 34);
   scenario.stream.size_factors.resize(30, 0.5);
-  const int skipping_count = count_skipping_viewers(scenario, 45s);
-  EXPECT_LE(skipping_count, 8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipping_count, 0), "skipping_count");
+  return scenario;
+}
+
+TEST(FullPoolTest, FirstSheddingEndsTheDeficitsOfARiseOfTheBitrate) {
+  EXPECT_EQ(count_skipping_viewers(make_bitrate_rise(1), 45s), 0);
+}
+
+// Expected failure: until the rise has outlasted a burst, all viewers share its deficit.
+TEST(FullPoolTest, KnownIssueEarlyViewersSkipAtARiseOfTheBitrate) {
+  const std::int64_t skip_count = simulate_scenario(make_bitrate_rise(1)).report.groups.at("early").skipped_segments;
+  EXPECT_LE(skip_count, 2 * 14);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skip_count, 0), "skip_count");
 }
 
 TEST(FullPoolTest, EarlyViewersKeepTheirGrantsBetweenRecurringDeficits) {
@@ -130,7 +138,7 @@ TEST(FullPoolTest, DipOfTheBitrateDoesNotOverfillThePool) {
   EXPECT_EQ(count_skipping_viewers(scenario, 28s), 0);
 }
 
-TEST(FullPoolTest, KnownIssueWaitingViewersTakeTheFailoverReserve) {
+TEST(FullPoolTest, WaitingViewersLeaveTheFailoverReserve) {
   Scenario scenario = parse_scenario(R"(duration_s = 100
       seeders = [{name = "edge", count = 20, upload_cap_mbps = 26}]
       viewers = [{name = "early", count = 80, join_s = [0, 6]}, {name = "late", count = 80, join_s = [8, 14]}])");
@@ -147,7 +155,7 @@ TEST(FullPoolTest, KnownIssueWaitingViewersTakeTheFailoverReserve) {
     if (count_events<PlayedEvent>(result, viewer, 20s) > 0 && count_events<PlayedEvent>(result, viewer, 99s) == 0)
       ++shed_count;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shed_count, 0), "shed_count");
+  EXPECT_EQ(shed_count, 0);
 }
 
 // The small seeders are full, and the pool is about half used.
