@@ -211,7 +211,8 @@ void Fetcher::receive_welcome(TimePoint now, const Datagram& datagram) {
   if (!observer_.accept_pool_tag(now, datagram.source, *welcome)) return;
   std::optional<ConnectionOffer> offer = handshaker_.accept_welcome(now, datagram, *welcome);
   if (offer && offer->hello_time + kHelloTimeResolution >= resume_time_) {
-    state_.link.add_welcome(offer->hello_time);
+    // If all senders have failed, nothing else shows that the queue moves.
+    state_.link.record_entry_time(offer->hello_time);
     Path* path = find_path(datagram.source);
     if (path != nullptr) open_connection(now, *path, *offer);
     report_retransmitter_.resend_reports(now, *offer, path, output_);

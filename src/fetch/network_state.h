@@ -29,6 +29,8 @@ struct NetworkState {
   [[nodiscard]] bool is_queued_on_link(const Path& path, const PendingJob& job) const;
   // The same for the answer that `path` owes.
   [[nodiscard]] bool is_answer_queued(const Path& path) const;
+  // Whether a Status may be old when it arrives, from the home link's queue or from a retransmission.
+  [[nodiscard]] bool may_delay_statuses() const { return has_reliable_senders || link.is_variable(); }
   // The loss ratio of `path`, shrunk toward that of the home link as far as the samples allow.
   [[nodiscard]] double estimate_loss(const Path& path) const;
 

@@ -22,8 +22,7 @@ constexpr Duration kStalledRequestInterval = 600ms;  // To each sender of a stal
 constexpr Duration kRequestSpacing = 2500us;         // What a request with a few jobs takes on an uplink of 0.5 Mbit/s.
 // For the edge of a seeder that refuses the viewer. A segment is due seconds after it begins, so several can be lost.
 constexpr Duration kEdgeRequestInterval = 500ms;
-constexpr double kSlowLinkRateFraction = 0.93;  // Of the stream's rate.
-constexpr Duration kEdgeRequestDelay = 1s;      // Without a commit or an answer of a sender.
+constexpr Duration kEdgeRequestDelay = 1s;  // Without a commit or an answer of a sender.
 
 // From when `path` should hold the part after its edge. About kNever while that part is not known to exist.
 TimePoint compute_lag_time(const FetchState& state, const Path& path) {
@@ -166,7 +165,8 @@ void ViewerFetcher::apply_status(TimePoint now, Path& path) {
   path.is_reliable() ? reliable_monitor_.add_status(now, path) : state_.link.add_status(now, path);
   if (!receive_edge(now, status)) path.get_reputation().add_corrupt_packet(now);
   // A Status that has waited in the home link's queue shows what its sender held before that.
-  const TimePoint time = now - (state_.link.is_variable() ? path.compute_status_delay(now) : 0us);
+  const TimePoint time = now - (state_.may_delay_statuses() ? path.compute_status_delay(now) : 0us);
+  if (path.is_reliable()) state_.link.record_entry_time(time);
   if (!status.omits_edge)
     path.set_lagging(is_behind(time, status.edge.segment, path.get_rtt()) || time >= compute_lag_time(state_, path));
   mark_announced_part(now, state_, path);
@@ -233,10 +233,7 @@ void ViewerFetcher::update_reliable_jobs(TimePoint now) {
   update_senders();
   state_.subscription.backlog_cutoff.update_cutoff(now, state_, get_last_packet_time());
   schedule_timeout(reliable_scheduler_.schedule_jobs(now));
-  // Catching up fills the window on any link.
-  const DataRate slow_rate = state_.subscription.profile.get_rate() * kSlowLinkRateFraction;
-  if (reliable_scheduler_.is_window_full() && state_.delivery.get_rate(state_.shortest_rtt) < slow_rate)
-    state_.window.mark_full();
+  if (reliable_scheduler_.is_window_full()) state_.window.mark_full();
 }
 
 void ViewerFetcher::send_requests(TimePoint now) {

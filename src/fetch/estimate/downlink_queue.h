@@ -27,8 +27,8 @@ class DownlinkQueue {
   [[nodiscard]] bool is_buffering() const;
   // Whether no datagram that entered after `entry_time` has arrived.
   [[nodiscard]] bool may_hold(TimePoint entry_time) const;
-  // A Welcome entered after its Hello was sent. If all senders have failed, nothing else shows that the queue moves.
-  void add_welcome(TimePoint hello_time) { head_time_ = std::max(head_time_, hello_time); }
+  // For a message that has arrived, measures no busy period, and entered no earlier than `time`.
+  void record_entry_time(TimePoint time) { head_time_ = std::max(head_time_, time); }
   // Whether the link is still delivering an old backlog for which no job waits.
   [[nodiscard]] bool has_expired_backlog(TimePoint now) const;
   [[nodiscard]] TimePoint get_arrival_time() const { return arrival_time_; }

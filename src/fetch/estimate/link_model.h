@@ -38,7 +38,7 @@ class LinkModel {
   [[nodiscard]] bool is_limited() const { return rates_.link_rate < get_demand(); }
   // Whether the link or the present paths seem too slow for the stream, and only another sender can show which.
   [[nodiscard]] bool is_slow() const { return !is_buffering() && (has_slow_paths_ || is_limited()); }
-  void add_welcome(TimePoint hello_time) { queue_.add_welcome(hello_time); }
+  void record_entry_time(TimePoint time) { queue_.record_entry_time(time); }
   // When the route of a path last became longer, or kDistantPast.
   [[nodiscard]] TimePoint get_route_change_time() const { return route_change_time_; }
   // What the home link carries when no other flow uses it, as far as that is known.

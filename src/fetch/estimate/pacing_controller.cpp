@@ -197,7 +197,9 @@ LinkRates PacingController::compute_rates(TimePoint now, const LinkState& link) 
       return {capacity, rate, rate};
     }
     const DataRate min_capacity = capacity / (1 + link.capacity->relative_error);
-    const DataRate max_capacity = capacity * (1 + link.capacity->relative_error / 2);
+    // A link that is slower than the stream is always full, so any excess would only add a queue and loss.
+    const DataRate max_capacity =
+        link.capacity->rate < link.stream_rate ? capacity : capacity * (1 + link.capacity->relative_error / 2);
     link_rate = max_capacity * kLinkUtilization;
     rate = std::clamp(rate, min_capacity * (link.has_shallow_queue ? kShallowUtilization : kPacingUtilization),
                       max_capacity * kPacingUtilization);

@@ -26,12 +26,13 @@ Duration compute_min_duration(Duration rtt) { return scale_duration(rtt, kMinRtt
 
 }  // namespace
 
-void OutstandingWindow::add_rtt(TimePoint now, Duration rtt) {
+void OutstandingWindow::add_rtt(TimePoint now, Duration rtt, Duration base_rtt) {
   if (now - period_start_ >= kRttPeriod) {
     period_start_ = now;
     min_rtts_ = {rtt, min_rtts_[0]};
   }
   min_rtts_[0] = std::min(min_rtts_[0], rtt);
+  for (Duration& min_rtt : min_rtts_) min_rtt = std::max(min_rtt, std::min(base_rtt, rtt));
   // The samples after a drain would show no queue.
   const bool is_drained = is_link_limited() && now - period_start_ < 2 * compute_min_duration(get_min_rtt());
   if (is_drained) return;
@@ -44,7 +45,8 @@ void OutstandingWindow::finish_round(TimePoint now) {
   const Duration queue_delay = round_min_rtt_ - rtt;
   // A sender's pacing delays the end of a burst by a part of the round trip.
   if (!was_full_ || queue_delay < kLowQueueDelay + rtt / 4) scale_ *= kGrowthFactor;
-  if (was_full_ && queue_delay > kHighQueueDelay + rtt / 4) scale_ *= kReductionFactor;
+  has_standing_queue_ = queue_delay > kHighQueueDelay + rtt / 4;
+  if (was_full_ && has_standing_queue_) scale_ *= kReductionFactor;
   scale_ = std::clamp(scale_, to_seconds(compute_min_duration(rtt)) / to_seconds(compute_max_duration(rtt)), 1.0);
   round_start_ = now;
   round_min_rtt_ = Duration::max();
@@ -60,7 +62,7 @@ bool OutstandingWindow::is_link_limited() const { return scale_ < kLimitedScale;
 Duration OutstandingWindow::compute_duration(TimePoint now, Duration rtt) const {
   if (get_min_rtt() > 0ms) rtt = std::min(rtt, get_min_rtt());
   // As in BBR's ProbeRTT. The viewer's own queue would otherwise pass for a longer round trip.
-  if (is_link_limited() && now - period_start_ < compute_min_duration(rtt)) return 0ms;
+  if (is_link_limited() && now - period_start_ < std::max(compute_min_duration(rtt), get_min_rtt())) return rtt / 2;
   return scale_duration(compute_max_duration(rtt), scale_);
 }
 

@@ -13,8 +13,8 @@ namespace braidcast {
 // queue tells them apart: it delays every message, whereas some always escape the loss.
 class OutstandingWindow {
  public:
-  // A sample of any connection, with its queueing and retransmissions.
-  void add_rtt(TimePoint now, Duration rtt);
+  // `rtt` is a sample of any connection, with its queueing and retransmissions. The route takes at least `base_rtt`.
+  void add_rtt(TimePoint now, Duration rtt, Duration base_rtt);
   // Records that the window has held back a request.
   void mark_full() { was_full_ = true; }
 
@@ -22,6 +22,7 @@ class OutstandingWindow {
   [[nodiscard]] Duration get_min_rtt() const;
   // Whether the link is the limit, so that a copy takes the time of other packets.
   [[nodiscard]] bool is_link_limited() const;
+  [[nodiscard]] bool has_standing_queue() const { return has_standing_queue_; }
   // `rtt` is that of the nearest sender.
   [[nodiscard]] Duration compute_duration(TimePoint now, Duration rtt) const;
 
@@ -32,8 +33,9 @@ class OutstandingWindow {
   std::array<Duration, 2> min_rtts_{Duration::max(), Duration::max()};  // Of this period, and of the one before.
   TimePoint round_start_ = kDistantPast;
   Duration round_min_rtt_ = Duration::max();
-  bool was_full_ = false;  // In this round.
-  double scale_ = 1;       // Of the longest duration.
+  bool has_standing_queue_ = false;  // In the last round.
+  bool was_full_ = false;            // In this round.
+  double scale_ = 1;                 // Of the longest duration.
 };
 
 }  // namespace braidcast

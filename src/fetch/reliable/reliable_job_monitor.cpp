@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "fetch/reliable/reliable_selection.h"
+
 namespace braidcast {
 
 TimePoint find_due_time(const FetchState& state, const Path& path, const PendingJob& job) {
@@ -38,7 +40,7 @@ void ReliableJobMonitor::update_estimates(TimePoint now, std::uint64_t packet_co
 void ReliableJobMonitor::add_status(TimePoint now, Path& path) {
   const std::optional<Duration> rtt = path.find_rtt_sample(now);
   if (!rtt) return;
-  window_.add_rtt(now, *rtt);
+  window_.add_rtt(now, *rtt, find_base_rtt(get_state()));
   PathEstimates& estimates = path.get_estimates();
   estimates.add_rtt(std::min(*rtt, std::max(estimates.get_base_rtt() * 5 / 4, window_.get_min_rtt())));
 }

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
+
+#include "fetch/schedule/link_rate_selection.h"
 
 namespace braidcast {
 namespace {
@@ -11,8 +14,6 @@ constexpr double kInitialRateFraction = 0.8;
 constexpr double kContinuedRateFactor = 1.3;
 // A new viewer loses nothing by starting a segment later, and does not know its loss yet.
 constexpr int kStartupRttCount = 7;
-// On a limited link, the connections' shares are unequal, so the last job ends well after the mean.
-constexpr Duration kLimitedLinkReserve = 600ms;
 // A link with less queued beyond its round trip is about to idle. It then gets a segment with this much ingest left.
 constexpr Duration kIdleQueueDuration = 100ms;
 constexpr Duration kMinProbeIngestTime = 300ms;
@@ -27,26 +28,42 @@ int count_existing_packets(TimePoint now, const FetchState& state, const Downloa
                   (download.get_known_part_count() + 1) * kPacketsPerPart);
 }
 
+// The outstanding packets of `job`, if its part exists.
+int count_job_packets(TimePoint now, const FetchState& state, const PendingJob& job) {
+  const int end_position =
+      count_existing_packets(now, state, *find_download(state.subscription.downloads, job.segment));
+  return job.part_index * kPacketsPerPart < end_position ? std::popcount(job.packets & ~job.received) : 0;
+}
+
+LinkForecast forecast_link(TimePoint now, const FetchState& state, DataRate rate) {
+  return {.rate = rate,
+          .reserve = state.shortest_rtt + state.delivery.get_mean_delay(),
+          .count_queued_packets = [now, &state](const Path& /*path*/, const PendingJob& job) {
+            return count_job_packets(now, state, job);
+          }};
+}
+
 }  // namespace
 
 int count_outstanding_packets(TimePoint now, const FetchState& state) {
   int packet_count = 0;
   for (const auto& path : state.paths) {
-    for (const PendingJob& job : path->get_jobs()) {
-      const int end_position =
-          count_existing_packets(now, state, *find_download(state.subscription.downloads, job.segment));
-      if (job.part_index * kPacketsPerPart < end_position) packet_count += std::popcount(job.packets & ~job.received);
-    }
+    for (const PendingJob& job : path->get_jobs()) packet_count += count_job_packets(now, state, job);
   }
   return packet_count;
 }
 
 Duration find_base_rtt(const FetchState& state) {
   Duration rtt = state.shortest_rtt;
+  Duration route_rtt = Duration::max();
   for (const auto& path : state.paths) {
-    if (path->is_open()) rtt = std::min(rtt, path->get_estimates().get_base_rtt());
+    if (!path->is_open()) continue;
+    const PathEstimates& estimates = path->get_estimates();
+    rtt = std::min(rtt, estimates.get_base_rtt());
+    // A longer route delays the requests too, which a full downlink does not.
+    route_rtt = std::min(route_rtt, estimates.get_base_rtt() + 2 * estimates.get_request_queue_delay());
   }
-  return rtt;
+  return route_rtt == Duration::max() ? rtt : route_rtt;
 }
 
 int compute_window_size(TimePoint now, const FetchState& state) {
@@ -57,12 +74,17 @@ int compute_window_size(TimePoint now, const FetchState& state) {
 SegmentForecasts select_reliable_segments(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts,
                                           DataRate rate) {
   if (!state.policy.whole_skips) return forecasts;
+  SegmentForecasts candidates;
+  std::ranges::copy_if(forecasts, std::back_inserter(candidates), [&](const SegmentForecast& forecast) {
+    return !state.subscription.backlog_cutoff.is_dropped(state, *forecast.download);
+  });
+  if (state.window.is_link_limited())
+    return select_by_link_rate(now, state, candidates, forecast_link(now, state, rate));
   int queued_count = count_outstanding_packets(now, state);
-  const Duration link_reserve = state.window.is_link_limited() ? kLimitedLinkReserve : 0ms;
   bool has_started =
       state.subscription.has_played || std::ranges::any_of(state.subscription.downloads, &Download::has_all_parts);
   SegmentForecasts selection;
-  for (const SegmentForecast& forecast : forecasts) {
+  for (const SegmentForecast& forecast : candidates) {
     const Download& download = *forecast.download;
     const int missing_count = forecast.count_missing_packets();
     bool is_feasible = false;
@@ -74,11 +96,11 @@ SegmentForecasts select_reliable_segments(TimePoint now, const FetchState& state
       // An idle link costs nothing, and only packets can show that it has become faster.
       const bool is_probe = kMaxIpPacketSize * queued_count < rate * (state.shortest_rtt + kIdleQueueDuration) &&
                             now < forecast.end_time - kMinProbeIngestTime;
-      is_feasible = is_probe || now + duration + link_reserve +
-                                        scale_duration(state.shortest_rtt, has_started ? 1 : kStartupRttCount) <
-                                    download.deadline;
+      is_feasible =
+          is_probe ||
+          now + duration + scale_duration(state.shortest_rtt, has_started ? 1 : kStartupRttCount) < download.deadline;
     }
-    if (!is_feasible || state.subscription.backlog_cutoff.is_dropped(state, download)) continue;
+    if (!is_feasible) continue;
     queued_count += missing_count;
     has_started = true;
     selection.push_back(forecast);

@@ -65,7 +65,7 @@ SegmentForecast forecast_segment(TimePoint now, const FetchState& state, const E
   if (!is_ingested) forecast.available_part_count = part_count;
   // The Statuses that show its end may still be in the home link's queue.
   const TimePoint stall_time = forecast.end_time + state.rtt + kStallTimeout;
-  const bool may_be_queued = state.link.is_variable() && state.link.get_queue().may_hold(stall_time);
+  const bool may_be_queued = state.may_delay_statuses() && state.link.get_queue().may_hold(stall_time);
   forecast.is_stalled =
       !is_ingested && ((now > stall_time && !may_be_queued) ||
                        (is_edge && part_count == known_count && is_next_part_overdue(now, state, download)));

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
 
 #include "common/assert.h"
 #include "fetch/estimate/sender_rates.h"
+#include "fetch/schedule/link_rate_selection.h"
 #include "fetch/schedule/repair_policy.h"
 
 namespace braidcast {
@@ -25,9 +25,6 @@ constexpr double kMaxReserveFraction = 0.55;
 // A new viewer's rate is still uncertain, so it counts on only this much of its surplus over the stream's.
 constexpr double kCertainSurplusFraction = 0.6;
 constexpr Duration kMinStartupReserve = 600ms;
-// Of a slow link's rate: what a segment may need to be begun, and to be completed.
-constexpr double kInitialRateFraction = 0.8;
-constexpr double kFinalRateFraction = 1.25;
 
 // The packets of known parts in jobs that are not due yet, or that wait in a sender's queue.
 int count_unsent_packets(TimePoint now, const FetchState& state, const Download& download) {
@@ -184,60 +181,14 @@ bool is_start_overdue(TimePoint now, const FetchState& state) {
          state.pool_delay == 0ms && std::ranges::none_of(subscription.downloads, &Download::has_all_parts);
 }
 
-// The packets of other segments that are in the home link's queue, ahead of any new request.
-int count_other_queued_packets(TimePoint now, const FetchState& state, const Download& download) {
-  int packet_count = 0;
-  for (const auto& path : state.paths) {
-    for (const PendingJob& job : path->get_jobs()) {
-      if (job.segment != download.get_segment()) packet_count += state.count_queued_packets(now, *path, job);
-    }
-  }
-  return packet_count;
-}
-
-// The link's rate from which `forecast` is worth having the link to itself.
-DataRate compute_required_rate(TimePoint now, const FetchState& state, const SegmentForecast& forecast) {
-  const int missing_count = forecast.count_missing_packets();
-  if (missing_count == 0) return {};
-  const double missing_fraction = static_cast<double>(missing_count) / forecast.likely_count;
+LinkForecast forecast_link(TimePoint now, const FetchState& state) {
   // The viewer's own queue counts as packets, and that of other flows as delay.
   const Duration rtt = state.link.is_buffering() ? state.senders.front()->get_estimates().get_base_rtt() : state.rtt;
-  const Duration reserve = rtt + scale_duration(rtt + kRepairMargin, count_repair_rounds(state.link.get_loss()));
-  const Duration time_left = forecast.download->deadline - now;
-  const Duration duration = std::max(time_left - scale_duration(reserve, missing_fraction), time_left / 4 + 1us);
-  const int stored_count = forecast.download->count_stored_packets();
-  const int packet_count = std::max(forecast.likely_count - stored_count, missing_count) +
-                           count_other_queued_packets(now, state, *forecast.download);
-  // A link that carries the stream loses nothing by an attempt: the next segment will have as much time as this one.
-  const double initial_fraction =
-      state.link.get_delivery_rate() < state.subscription.profile.get_rate() ? kInitialRateFraction : 1;
-  return kMaxIpPacketSize * packet_count / duration / std::lerp(kFinalRateFraction, initial_fraction, missing_fraction);
-}
-
-bool has_predecessor(const FetchState& state, const Download& download, const SegmentForecasts& selection) {
-  const Download* previous = find_download(state.subscription.downloads, download.get_segment() - 1);
-  if (previous == nullptr) return state.subscription.has_played && !state.subscription.has_skipped_last;
-  return previous->has_all_parts() || (!selection.empty() && selection.back().download == previous);
-}
-
-// The selection if the home link is the limit. Each segment is judged as if it were the next, because the rate will
-// have changed by its turn. The link never idles, so it is always measured: it gets the segment that needs the least.
-SegmentForecasts select_by_link_rate(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts) {
-  DataRate min_rate = kUnlimitedRate;
-  for (const SegmentForecast& forecast : forecasts) {
-    if (forecast.predict_part_time(1) < now && !forecast.download->needs_predecessor() &&
-        forecast.count_missing_packets() >= forecast.likely_count / 16)
-      min_rate = std::min(min_rate, compute_required_rate(now, state, forecast));
-  }
-  const DataRate rate =
-      std::max(state.link.is_buffering() ? state.link.get_delivery_rate() : compute_max_fetch_rate(state), min_rate);
-  SegmentForecasts selection;
-  for (const SegmentForecast& forecast : forecasts) {
-    if (compute_required_rate(now, state, forecast) <= rate &&
-        (!forecast.download->needs_predecessor() || has_predecessor(state, *forecast.download, selection)))
-      selection.push_back(forecast);
-  }
-  return selection;
+  return {.rate = state.link.is_buffering() ? state.link.get_delivery_rate() : compute_max_fetch_rate(state),
+          .reserve = rtt + scale_duration(rtt + kRepairMargin, count_repair_rounds(state.link.get_loss())),
+          .count_queued_packets = [now, &state](const Path& path, const PendingJob& job) {
+            return state.count_queued_packets(now, path, job);
+          }};
 }
 
 }  // namespace
@@ -248,7 +199,7 @@ SegmentForecasts select_segments(TimePoint now, const FetchState& state, const S
                                           [](const SegmentForecast& forecast) { return forecast.download->deadline; }));
   const bool is_rate_uncertain = state.link.is_buffering() || is_start_overdue(now, state);
   if ((is_rate_uncertain || state.link.get_link_rate() < compute_wire_rate(state)) && has_ample_spare_capacity(state))
-    return select_by_link_rate(now, state, forecasts);
+    return select_by_link_rate(now, state, forecasts, forecast_link(now, state));
   FeasibilityTest test(now, state);
   SegmentForecasts selection;
   for (const SegmentForecast& forecast : forecasts) {

@@ -1,4 +1,5 @@
 // WebSocket viewers on a model of TCP. bench/websocket_links.py runs the same links on the kernel's.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/support/node_network.h"
@@ -18,12 +19,14 @@ struct Totals {
 
 // Counts from 8 s after the joins, when the links change from `initial_profile` and one of nine seeders dies. A second
 // is later cut off from the viewers.
-Totals run_viewers(const TcpLinkProfile& profile, const std::optional<TcpLinkProfile>& initial_profile = {}) {
+Totals run_viewers(const TcpLinkProfile& profile, const std::optional<TcpLinkProfile>& initial_profile = {},
+                   int keyframe_interval = 1) {
   constexpr int kPublisherPort = 1;
   constexpr int kFirstViewerPort = 100;
   const std::vector<int> seeder_ports{10, 11, 12, 13, 14, 15, 16, 17, 18};
   NodeNetwork network;
   network.set_segment_size(kSegmentSize);
+  network.set_keyframe_interval(keyframe_interval);
   network.start_publisher(kPublisherPort, 'a');
   for (const int port : seeder_ports) {
     network.start_seeder(port, {.publishers = {NodeNetwork::make_endpoint(kPublisherPort)},
@@ -81,8 +84,34 @@ TEST(ReliableTransportTest, SlowLinkCarriesWholeSegments) {
   EXPECT_GT(totals.played_count, 0.62 * kViewerCount * kSegmentCount);  // The link carries 70%.
 }
 
+TEST(ReliableTransportTest, SlowLinkCarriesNoSegmentWithoutItsKeyframe) {
+  const Totals totals = run_viewers({.downlink_rate = DataRate::from_mbps(2)}, {}, /*keyframe_interval=*/2);
+  EXPECT_GT(totals.played_count, 0.4 * kViewerCount * kSegmentCount);  // The link carries 46%.
+}
+
+// A queue delays the Statuses, and copies or repeated jobs would keep it full.
+TEST(ReliableTransportTest, LossyLinkWithLittleToSpareCarriesTheStream) {
+  for (const TcpLinkProfile& link :
+       {TcpLinkProfile{0.03, 150ms, DataRate::from_mbps(5)}, {0.1, 300ms, DataRate::from_mbps(8)}})
+    EXPECT_GT(run_viewers(link).played_count, 0.95 * kViewerCount * kSegmentCount) << link.loss_ratio;
+}
+
+// Expected failure: a segment needs most of the live delay, which leaves little for the retransmissions of its tail.
+TEST(ReliableTransportTest, KnownIssueSlowLossyLinkPlaysUnderNineTenthsOfItsCapacity) {
+  const int played_count =
+      run_viewers({.loss_ratio = 0.03, .rtt = 150ms, .downlink_rate = DataRate::from_mbps(2)}).played_count;
+  const double capacity = 0.45 * kViewerCount * kSegmentCount;
+  EXPECT_GT(played_count, 0.6 * capacity);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(played_count, 0.9 * capacity), "played_count");
+}
+
 TEST(ReliableTransportTest, LongerRoundTripCostsNoSegment) {
   EXPECT_EQ(run_viewers({.rtt = 300ms}, TcpLinkProfile{}).played_count, kViewerCount * kSegmentCount);
+}
+
+TEST(ReliableTransportTest, LongerRoundTripOfALossyLinkDoesNotPassForAQueue) {
+  const Totals totals = run_viewers({.loss_ratio = 0.1, .rtt = 300ms}, TcpLinkProfile{.loss_ratio = 0.1, .rtt = 20ms});
+  EXPECT_GT(totals.played_count, 0.85 * kViewerCount * kSegmentCount);
 }
 
 TEST(ReliableTransportTest, FollowsALinkThatSlowsDownOrRecovers) {

@@ -30,6 +30,12 @@ TEST(SlowLinkStartTest, EveryViewerStartsAndPlaysMostOfWhatItsLinkCarries) {
   }
 }
 
+// Jitter makes the capacity uncertain. A viewer that paces above it begins segments that just fail.
+TEST(SlowLinkStartTest, LossAndJitterLeaveMostOfWhatTheLinkCarries) {
+  const Report report = simulate_join("", "downlink_mbps = 1.5, loss_percent = 3, rtt_ms = 150, jitter_ms = 10").report;
+  EXPECT_GT(1 - report.total.skip_ratio, 0.2);  // The link carries 34%.
+}
+
 // A segment is one part, so no moment leaves the repair rounds that a new viewer prefers.
 TEST(SlowLinkStartTest, ViewerStartsWithoutAReserveIfNoMomentOffersOne) {
   const SimulationResult result =

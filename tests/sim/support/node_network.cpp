@@ -86,7 +86,8 @@ void NodeNetwork::ingest_chunk(Host& host) {
   if (host.chunk_count++ > 0 && is_boundary) {
     // Each label has its own encoder clock. A feed without timestamps would be an endless still picture.
     const auto timestamp = static_cast<MediaTimestamp>((now_.time_since_epoch() + host.label * 1min) * 90 / 1ms);
-    publisher.finish_segment(now_, {.starts_with_keyframe = true, .is_end_of_stream = host.is_input_ending}, 1s,
+    const bool has_keyframe = (host.chunk_count / kChunksPerSegment - 1) % keyframe_interval_ == 0;
+    publisher.finish_segment(now_, {.starts_with_keyframe = has_keyframe, .is_end_of_stream = host.is_input_ending}, 1s,
                              timestamp);
     if (host.is_input_ending) host.label = 0;
   }

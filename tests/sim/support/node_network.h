@@ -43,6 +43,8 @@ class NodeNetwork {
   TcpLinkModel& start_websocket_viewer(int port, const std::vector<int>& seeder_ports, const TcpLinkProfile& link,
                                        std::uint64_t random_seed);
   void set_segment_size(std::size_t size) { segment_size_ = size; }
+  // In segments.
+  void set_keyframe_interval(int segment_count) { keyframe_interval_ = segment_count; }
   void kill_node(int port) { hosts_.at(port).node.reset(); }
   // At the end of the publisher's open segment.
   void end_input(int port) { hosts_.at(port).is_input_ending = true; }
@@ -83,6 +85,7 @@ class NodeNetwork {
   int start_count_ = 0;
   std::set<std::pair<int, int>> blocked_links_;
   std::size_t segment_size_ = 18'800;
+  int keyframe_interval_ = 1;
   std::multimap<TimePoint, RoutedDatagram> in_flight_;  // By arrival time.
   std::map<int, Host> hosts_;
 };
