@@ -79,6 +79,23 @@ from anyone. tc also bypasses the firewall, and the filter makes each packet cou
 | A `max_ack_delay` of 500 ms instead of 25, so that the seeder's acknowledgements join its bursts | 14.7 messages instead of 20.4, and 1,646 viewers | The client adds it to its probe timeout, so a lost `CONNECT` would delay a join by that much. |
 | Discarding short packets unread | Not built. | Size does not tell an acknowledgement from a request, a probe or a close. |
 
+## A last profile
+
+With Chromium's acknowledgements on the match's links, the cipher took 123 us for media, and no other function in the process took over 15. The machine was loaded, so
+one process changed its variant every second, and the samples were sorted by their time. The other categories then agreed within 8%.
+
+| attempt | cipher and its loop, us | |
+| --- | --- | --- |
+| None | 141 | |
+| Prefetching the source, two packets ahead | 148 | |
+| And the output | 136 | The time only moved to the prefetches. |
+| The source, and non-temporal stores from a hot buffer | 164 | Nothing else became faster from the cleaner cache. |
+
+A heap in huge pages, for three of the six seeders, changed their user time by 1%. None of these was kept.
+
+One design remains unbuilt. The seeder could give an established session a marked connection ID, so that the stateless steering program, which needs no privilege,
+discards most of its short packets. That would save up to 175 us, by the profile, and still miss the target. It would also discard probes and closes, and a client takes lost probes for a dead path.
+
 ## Result
 
 Medians and ranges of three alternating runs of e2c9cae, with `--backend zero-copy`:

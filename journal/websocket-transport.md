@@ -12,8 +12,7 @@ All figures are from real processes on one busy machine, with the kernel's TCP.
 | Where does a slow client's media wait? | As jobs in `SendScheduler`, while its socket has 8 kB unsent. | Jobs can be canceled. One `TCP_INFO` per burst gives that size, and the headers and retransmissions for the cap. |
 
 A join takes 831 us and 4.8 kB (`bench/joins.py`, median of three). In single runs of `bench/capacity.py`, a core served 1,125 viewers on clean
-links and 624 on the match's, against about 1,500 and 1,300 for nginx. The path has not been profiled. Its cipher is OpenSSL 3.0's, without VAES;
-`AesGcm` has the same interface and is the first thing to try.
+links and 624 on the match's, against about 1,500 and 1,300 for nginx. [CPU time](#cpu-time) has the later steps.
 
 The new field gave `Endpoint` a padding byte, which made UDP viewers reject Welcomes until it was removed. The WebSocket tests did not show that.
 
@@ -126,7 +125,32 @@ In the audit's `websocket_faults`, before viewers released settled segments earl
 ## CPU time
 
 In a profile of a seeder with 250 viewers on clean links, OpenSSL took a quarter of the process's time, and each part of 64 packets took two writes because
-UDP's limit of 54 applied. The records now use `AesGcm`, which has VAES, and a part is one write. The gain has not been measured.
+UDP's limit of 54 applied. The records now use `AesGcm`, which has VAES, and a part is one write. That change's own gain was not measured.
+
+The figures below are microseconds per viewer-second from `perf`, with 400 or 500 viewers and six seeders on one core of a loaded machine. It has no cycle
+counters, and equal runs differ by 15%, so packet counts are the better evidence.
+
+| | WebSocket, clean | WebSocket, match | nginx, match |
+| --- | --- | --- | --- |
+| Receiving in softirqs, with the transmissions that it triggers | 321 | 525 | 320 |
+| Writing to the socket, half of which zeroes new pages | 112 | 128 | 102 |
+| The process, with the cipher (and nginx's `pread`) | 251 | 336 | 217 |
+| Total | 765 | 1,154 | 717 |
+| Packets received | 172 | 148 | 93 |
+
+I had suspected the cipher and the copies. Most of the gap to nginx was acknowledgements. A capture showed why: after a pause longer than its retransmission timeout, Linux
+acknowledges the next 16 packets singly. With four senders in turn, every part followed such a pause, while nginx's client has one per segment.
+
+| change | result | kept |
+| --- | --- | --- |
+| A sender keeps its turn for several parts (seven in these runs) | Clean: 88 packets received instead of 164, and 275 us for receiving instead of 359. Match: 130 instead of 144. | yes |
+| Prefetching the source, two packets ahead of the gathering copy | The copy fell from 44 to 30, and the prefetches took about as much. | no |
+| Gathering into one buffer in the L1 cache, and encrypting out of it | The copy fell from 44 to 30, and the cipher rose from 56 to 65. | no |
+| `MSG_ZEROCOPY` | Not built. It would save about 100, and cost about 70 for encrypting into cold memory, besides pinning and completions. | |
+
+On the match's links a part usually takes longer than the interval between parts, so the next goes to another sender anyway. Losses also cause half of the
+acknowledgements there. In the model of TCP, 16 seeds on each of six links from 0 to 10% loss skipped 1 of 12,288 segments with turns of eight parts, and none without. The wire bytes were equal within 1%.
+On the kernel's TCP, one run each of four links skipped 2 of 2,487 with turns, and 2 of 2,489 without.
 
 ## The audit of switches
 

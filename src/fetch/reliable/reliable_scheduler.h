@@ -24,6 +24,10 @@ class ReliableScheduler {
   [[nodiscard]] bool is_window_full() const { return is_window_full_; }
 
  private:
+  // Linux acknowledges 16 packets singly after a pause of a connection, which doubles the packets that a seeder
+  // receives if each part comes from another sender. See journal/websocket-transport.md.
+  static constexpr int kRangesPerTurn = 8;
+
   [[nodiscard]] SegmentForecasts select_segments(TimePoint now, const RateAllocation& senders);
   // Each returns when it has more to do.
   TimePoint request_copies(TimePoint now, const RateAllocation& senders);
@@ -36,7 +40,7 @@ class ReliableScheduler {
 
   const FetchState& state_;
   JobTable& jobs_;
-  SenderRotation rotation_;
+  SenderRotation rotation_{kRangesPerTurn};
   double phase_;
   bool is_window_full_ = false;
 };

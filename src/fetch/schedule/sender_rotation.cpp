@@ -47,19 +47,19 @@ Turn SenderRotation::select_turn(const FetchState& state, const RateAllocation& 
   };
   accounts_.erase(std::ranges::remove_if(accounts_, is_removed).begin(), accounts_.end());
   Turn turn;
-  double virtual_time = 0;
+  std::pair<int, double> best_rank;
   for (const SenderRate& sender : senders) {
     if (state.policy.sender_windows && is_window_full(start_time, state, sender)) continue;
     Account& account = get_account(*sender.path);
     account.unsent_size -= kMaxIpPacketSize * (sender.path->get_refunded_count() - account.refunded_count);
     account.refunded_count = sender.path->get_refunded_count();
     TimePoint time = std::max(start_time, account.charge_time + account.unsent_size / sender.max_rate - kRateTolerance);
-    if (turn.sender != nullptr && std::pair{time, account.virtual_time} >= std::pair{turn.start_time, virtual_time})
-      continue;
+    const std::pair rank{-account.turn_range_count, account.virtual_time};
+    if (turn.sender != nullptr && std::pair{time, rank} >= std::pair{turn.start_time, best_rank}) continue;
     if (sender.path->get_available_count(time) < BurstSizer::kMinBurstSize) time += kRetryInterval;
     if (time > turn.start_time) continue;
     turn = {&sender, time};
-    virtual_time = account.virtual_time;
+    best_rank = rank;
   }
   return turn;
 }
@@ -70,7 +70,8 @@ void SenderRotation::charge_sender(const SenderRate& sender, TimePoint start_tim
   account.virtual_time =
       std::clamp(account.virtual_time, virtual_time_ - kMaxDeficitSeconds, virtual_time_ + kMaxDeficitSeconds);
   virtual_time_ = std::max(virtual_time_, account.virtual_time);
-  account.virtual_time += to_seconds(size / sender.share_rate);
+  account.virtual_time += to_seconds(size / sender.share_rate) / ranges_per_turn_;
+  account.turn_range_count = (account.turn_range_count + 1) % ranges_per_turn_;
   const Duration elapsed = std::clamp<Duration>(start_time - account.charge_time, 0s, 60s);
   account.unsent_size =
       std::clamp(account.unsent_size - sender.max_rate * elapsed, DataSize{}, sender.max_rate * 1s) + size;
