@@ -120,9 +120,11 @@ The goal was under the 5,516 lines of 0.3.0. It has about 6,300, so the goal is 
 - Twenty special cases of the planner, the tracker and the sequencer were switched off one at a time. Thirteen fail a test of `publisher_test` or of the quick succession suites.
 - The other seven total about 70 lines. They guard against repeats in rare histories, handle splits, or date cuts that only real MPEG-TS has, and those suites do not cover them. They stay, and were not run against the searches.
 
+A later search for members without a caller, and `duplicates` across all of `src`, found nothing either. The fixes of the last repeats added 51 lines.
+
 Named streams, sites and checkpoints have been added since 0.3.0. A smaller directory needs fewer requirements, such as dropping the exact continuation of an undeclared late copy.
 
 ## The last segment beside a standby
 
-The active publisher held its last segment until the standby had reported its own end, for 300 to 550 ms, so that one commit could carry both the media and the end. All 5 simulated viewers with a delay of 550 ms
+The active publisher held its last segment until the standby had reported its own end, for 300 to 550 ms, so that one commit could carry both the media and the end. Simulated viewers with a delay of 550 ms
 skipped it. It now publishes the segment at once, and marks the end with an empty one, as it already did beside a late standby. None skips. Holding it only for long segments was rejected by reasoning: the publisher does not know its viewers' delays.

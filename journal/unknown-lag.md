@@ -137,6 +137,25 @@ What remains of the first row is a standby that is whole iterations early and ha
 rejected by reasoning: the iteration that the primary would "repeat" is the one that was omitted, so its return completes the encoder's exact bytes
 (`TakeoverFromAnEarlyCopyOfALoopCompletesTheEncodersExactBytes`), and the change would replace those by a gap of 12 s.
 
+Another 7,500 seeds of `copies` and 4,500 of `continuity` (from 960001, on three successive versions) then flagged 15 scenarios for a repeat, an unreported loss or a false bound. Seven were defects of the publisher, and each kind has a test:
+
+| seed | cause | change |
+| --- | --- | --- |
+| 963600, 964184 | Both publishers restarted in a loop, and the first commits were regular only because they were few. | An unproven successor of a short run waits for the next segment's timestamps, and a jump there makes the run irregular. |
+| 964931 | Two inputs had equal first bytes 13 s apart. | That proves no lock after a timestamp jump. |
+| 965803 | Two feeds of filler returned together after a restart, and passed for a common start. | Only a new timeline has a feed start. The first version withheld it after any unfinished stream, and cost `StandbyContinuesTheBacklogOfItsPredecessor` 5 s. |
+| 963108 | A pipe ended before the timestamps of its checkpoint, and its timeline claimed to be compared. | It makes no such claim. |
+| 961351 | A restarted epoch published a late copy of a still picture, because it had resumed there before. | That exception needs timestamps that would show a late copy. |
+| 965730 | An encoder restarted in media that neither publisher had, and an early copy's maximum trusted the timestamps. | The maximum covers every possible lag. |
+
+The other eight remain, and the checker still counts them:
+
+- In 961011, 961211, 963348 and 967251, the lag is whole iterations, and neither publisher had seen the loop repeat when the standby took over. `LateCopyOfALoopEqualsAPunctualOneUntilEitherPublisherHasSeenItRepeat` has the late case.
+  Two of them are on RTP, where different sequence numbers would be a hint. That was rejected by reasoning, because two RTP outputs of one muxer differ in the same way.
+- In 960404, two independent encoders overlap by 207 ms after a stall. No byte repeats.
+- In 960371, 962085 and 964916, a publisher stepped down while it paced a backlog of a short loop. The checker locates such segments at their latest occurrence, which
+  [can be wrong](continuity-checks.md#ground-truth). The logs of the first and the last fit an exact continuation. That was not confirmed for 962085.
+
 The two wrong sums of `copies` (950619 and 950863) have one cause. After a restart of all servers, a late primary begins a timeline, and viewers report its lag as skipped by the deadline. The early standby
 then takes over, and its flow gives true bounds below that sum. The reports were due before that evidence. Widening the bounds to include the sum would satisfy the checker and tell the user less,
 so the skips now have `is_estimate` instead, and the checker still counts both seeds.
@@ -156,3 +175,11 @@ Of the violations on seeds 900001 to 901000, 14 of `recovery` and 19 of `deadlin
 | `live_edge` | A successor that catches up signs later ingest times, by design. |
 
 `src/publisher` did not shrink: the tracker's state for each path replaced the rules that went.
+
+On seeds 950001 to 951000, the later violations have the same causes. No change of the product followed from them.
+
+| promise | scenarios | cause |
+| --- | --- | --- |
+| `recovery` | 44 | All have a restart of all servers or seeders. 42 also have a loop, a still picture, filler or an encoder restart. In those that were traced, the publisher or the viewer omits a possible repeat, or a loop that has not yet repeated passes for a late copy. |
+| `live_edge` | 16 | Each follows a takeover or a restart whose input had waited, and which signs later ingest times to catch up instead of losing that media. |
+| `deadline` | 6 | In three, a viewer reports late after a split. In one, it does so after two restarts. In one, the simulation ends during a backlog, and the untraced one has a backlog too. |

@@ -23,8 +23,9 @@ bool is_unique(const Alignment& alignment, const Commit& commit, const SearchRes
                const LockContext& context) {
   if (result.covered_lags.covers_window(0s, kUnknownLag.max)) return true;
   if (context.is_looping || !result.covered_lags.covers_window(0s, kDatingTolerance)) return false;
-  if (alignment.displacement == 0 && commit.run == commit.descriptor.timeline)
-    return true;  // Both inputs have one first byte.
+  // Both inputs have one first byte. After a timestamp jump, that may be the start of any iteration.
+  const bool has_jumped = commit.flags.has_irregular_timestamps && commit.end_timestamp != 0;
+  if (alignment.displacement == 0 && commit.run == commit.descriptor.timeline && !has_jumped) return true;
   // An early copy of a loop's next iteration has such a lag too. Regular timestamps would show a later alignment.
   if (abs(alignment.lag) > kDatingTolerance)
     return result.covered_lags.min < kUnknownLag.min && !commit.flags.has_irregular_timestamps;

@@ -133,13 +133,6 @@ const InputSegment* InputBuffer::find_timestamped_segment() const {
   return segment == segments_.end() ? nullptr : &*segment;
 }
 
-bool InputBuffer::has_timestamp_jump_before(InputOffset offset, Duration duration) const {
-  const Duration min_position = get_segment_at(offset).position - duration;
-  return std::ranges::any_of(segments_, [&](const InputSegment& each) {
-    return each.has_timestamp_jump && each.offset <= offset && each.position > min_position;
-  });
-}
-
 void InputBuffer::remove_old_segments() {
   // Arrival times bound the memory for a stream whose timestamps do not advance.
   while (segments_.size() > 1 &&

@@ -85,8 +85,6 @@ class InputBuffer {
   [[nodiscard]] bool follows_timestamp_jump(const InputSegment& segment) const {
     return segment.position < regular_position_;
   }
-  // Whether they do so in the `duration` of media before the byte at `offset`, which must be in the buffer.
-  [[nodiscard]] bool has_timestamp_jump_before(InputOffset offset, Duration duration) const;
   // The FeedIdentity::datagram with which `segment` begins, or 0.
   [[nodiscard]] std::uint32_t find_first_datagram(const InputSegment& segment) const;
   // Returns std::nullopt unless it has arrived exactly once.

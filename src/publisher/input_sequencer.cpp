@@ -382,7 +382,8 @@ void InputSequencer::finish_segment(TimePoint now, const InputSegment& segment) 
   SegmentFlags flags = segment.flags;
   flags.has_irregular_timestamps = !config_.file && (is_looping || buffer_.follows_timestamp_jump(segment));
   flags.is_delay_declared = config_.declared_feed_delay.has_value();
-  flags.is_feed_start = segment.offset == 0 && tracker_.has_seen_feed_start();
+  // The feed of a timeline that it continues was running before this process.
+  flags.is_feed_start = segment.offset == 0 && tracker_.has_seen_feed_start() && placement_.timeline == epoch_;
   pipeline_.finish_segment(finish_time, segment, flags, is_looping ? 0 : segment.end_timestamp,
                            {tracker_.get_flow(), buffer_.find_first_datagram(segment)});
   pending_locations_[pipeline_.get_next_segment() - 1] = {

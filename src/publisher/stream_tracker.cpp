@@ -165,7 +165,10 @@ void StreamTracker::update_live_lock(TimePoint now, Record& record, LockContext 
   // A match after a timestamp jump that the stream has not had is in a later iteration than the stream.
   const auto follows_own_jump = [&](const Alignment& match) {
     const InputOffset offset = std::max(commit.offset + match.displacement, buffer_.get_begin_offset());
-    return buffer_.has_timestamp_jump_before(offset, record.regular_duration - commit.duration);
+    const Duration min_position = buffer_.get_segment_at(offset).position - record.regular_duration + commit.duration;
+    return std::ranges::any_of(buffer_.get_segments(), [&](const InputSegment& each) {
+      return each.has_timestamp_jump && each.offset <= offset && each.position > min_position;
+    });
   };
   context.is_looping = is_looping(commit.descriptor.segment) || std::ranges::any_of(result.matches, follows_own_jump);
   // An input that has stopped has no further match. On a loop, it is more likely cut off than a copy that has ended.

@@ -31,16 +31,23 @@ bool covers_timestamps(const InputBuffer& buffer, const Commit& commit) {
   return false;
 }
 
-// Returns the commit of `record`, flagged as irregular if the input has a jump that the commit's publisher may have
-// missed. That is a jump in the gap before a run that is still shorter than the longest lag.
+// Whether the run of a live `commit` is shorter than the longest lag. Its regular timestamps then say nothing about the
+// media that a late copy has.
+bool is_run_short(const Commit& commit) {
+  return commit.file_fingerprint == 0 && commit.end_timestamp != 0 &&
+         commit.descriptor.segment - commit.run <
+             static_cast<SegmentNumber>(kUnknownLag.max / commit.descriptor.target_duration);
+}
+
+// Returns the commit of `record`, flagged as irregular if the input has a jump that its publisher may have missed.
 Commit add_input_irregularity(const InputBuffer& buffer, const Record& record) {
   Commit commit = record.commit;
-  const SegmentNumber run_length = commit.descriptor.segment - commit.run;
-  const bool is_run_short =
-      commit.file_fingerprint == 0 &&
-      run_length < static_cast<SegmentNumber>(kUnknownLag.max / commit.descriptor.target_duration);
-  commit.flags.has_irregular_timestamps |= is_run_short && !record.lock && commit.end_timestamp != 0 &&
-                                           buffer.has_timestamp_jump_before(buffer.get_end_offset(), kUnknownLag.max);
+  // Timestamps that stop hide a late copy, but are no sign that a match is in another iteration.
+  const auto is_irregular = [&](const InputSegment& each) {
+    return each.has_timestamp_jump && (!record.lock || each.end_timestamp != 0);
+  };
+  commit.flags.has_irregular_timestamps |=
+      is_run_short(commit) && !record.is_proven() && std::ranges::any_of(buffer.get_segments(), is_irregular);
   return commit;
 }
 
@@ -117,6 +124,9 @@ class Planner {
     const InputSegment* next = buffer_.find_segment(offset);
     if (!record_.location || !is_lock_latest() || (next == nullptr && offset == buffer_.get_end_offset()))
       return std::nullopt;
+    // The timestamps of the next segment may yet show a loop.
+    if (!record_.is_proven() && !record_.known_lag && is_run_short(commit_) && next != nullptr && !next->is_finished())
+      return std::nullopt;
     // A short loop may have a later match within the window.
     const TimePoint window_end_time = record_.get_expected_time() + kDatingTolerance;
     if (!record_.is_proven() && !buffer_.has_ended() && record_.search.get_scan_time() <= window_end_time &&
@@ -176,7 +186,8 @@ class Planner {
   [[nodiscard]] std::optional<Succession> plan_new_timeline() const {
     // The wall clocks agree well enough for the search to have compared the bytes.
     const bool is_compared = !is_dated() && !uses_timestamps_ && !context_.config.file && !may_hide_late_copy() &&
-                             abs(measure_interval(buffer_.get_segments().front())) <= kMaxCopyLag;
+                             abs(measure_interval(buffer_.get_segments().front())) <= kMaxCopyLag &&
+                             !(buffer_.has_ended() && is_behind());
     for (const InputSegment& segment : buffer_.get_segments()) {
       const Duration max_overlap = segment.offset == 0 && !buffer_.has_ended() ? kMaxStartOverlap : 0s;
       const bool is_later =
@@ -214,15 +225,19 @@ class Planner {
     return is_step_plausible(*first) && !begins_program && !resembles_restarted_encoder();
   }
 
+  // Whether the input's last timestamp precedes the predecessor's.
+  [[nodiscard]] bool is_behind() const {
+    const auto last = std::find_if(buffer_.get_segments().rbegin(), buffer_.get_segments().rend(),
+                                   [](const InputSegment& each) { return each.end_timestamp != 0; });
+    return last != buffer_.get_segments().rend() &&
+           compute_timestamp_step(commit_, last->end_timestamp, 0s).value_or(0s) < -kCutTolerance;
+  }
+
   // Encoders start at equal timestamps, so only the bytes of a whole segment tell a late copy from a restart.
   [[nodiscard]] bool may_share_timestamps() const {
     if (context_.config.file || commit_.end_timestamp == 0 || is_looping_) return false;
     if (!is_dated() && record_.known_lag && commit_.flags.has_irregular_timestamps) return false;
-    const auto last = std::find_if(buffer_.get_segments().rbegin(), buffer_.get_segments().rend(),
-                                   [](const InputSegment& each) { return each.end_timestamp != 0; });
-    const bool is_behind = last != buffer_.get_segments().rend() &&
-                           compute_timestamp_step(commit_, last->end_timestamp, 0s) < -kCutTolerance;
-    if (is_behind && (buffer_.has_ended() || context_.now >= predecessor_.max_end_time + kMaxCopyLag)) return false;
+    if (is_behind() && (buffer_.has_ended() || context_.now >= predecessor_.max_end_time + kMaxCopyLag)) return false;
     const Record* compared = context_.tracker.find_record([&](const Record& each) {
       return each.commit.descriptor.timeline == commit_.descriptor.timeline &&
              commit_.descriptor.position - each.commit.descriptor.position <= 2 * kMaxCopyLag &&
@@ -306,11 +321,13 @@ class Planner {
       if (step < -kCutTolerance || is_looping_ || may_hide_late_copy() || !is_continuous_until_predecessor(segment))
         return std::nullopt;
       const Duration duration = step < kCutTolerance ? 0s : step.value();
-      gap = Gap{duration, 0s, duration + kDatingTolerance};
+      // The encoder may have restarted in the media that neither publisher has.
+      gap = Gap{duration, 0s, std::max(duration + kDatingTolerance, duration > 0s ? interval - record_.lags.min : 0s)};
     }
     if (!gap && interval > -kCutTolerance && is_other_encoder(segment, step))
       gap = Gap{interval, 0s, interval - record_.lags.min};
-    if (!gap) return segment.offset >= context_.withdrawn_offset ? std::optional(Gap{}) : std::nullopt;
+    if (!gap)
+      return segment.offset >= context_.withdrawn_offset && !may_hide_late_copy() ? std::optional(Gap{}) : std::nullopt;
     if (resembles_restarted_encoder()) gap->duration = interval;
     const bool is_confirmed = is_dated() || (step && abs(interval - *step) <= kDatingTolerance);
     return is_confirmed && !involves_file() ? gap : Gap{gap->duration};

@@ -188,6 +188,109 @@ TEST(ContinuitySeedTest, LateCopyRepeatsNothingThatPrecedesTheInputOfARestartedP
   }
 }
 
+// The primary has restarted within an iteration, so its few commits have regular timestamps.
+TEST(ContinuitySeedTest, LateCopyOfALoopRepeatsNothingOfAShortRun) {
+  expect_true_reports(R"(
+    seed = 963600
+    duration_s = 41
+    stream = {bitrate_kbps = 300}
+    publisher = {site = "east", standby = true, standby_site = "east", feed_transport = "udp", standby_offset_ms = 2106}
+    encoder = [{action = "loop", at_s = 18, duration_s = 23, period_s = 1}]
+    seeders = [{name = "edge", site = "east", count = 6, upload_cap_mbps = 50}]
+    viewers = [{name = "home", count = 1}]
+    faults = [
+      {at_s = 28.19, duration_s = 0.45, action = "kill", target = "east", count = "all"},
+      {at_s = 29.79, duration_s = 2.53, action = "stop", target = "active_publisher"},
+    ])");
+}
+
+// The two inputs begin with equal bytes, 13 s apart.
+TEST(ContinuitySeedTest, EqualFirstBytesOfALoopProveNoLock) {
+  expect_true_reports(R"(
+    seed = 964931
+    duration_s = 24
+    stream = {bitrate_kbps = 300, keyframe_interval_s = 2}
+    publisher = {site = "east", input_queue_s = 8, standby = true, standby_site = "east", standby_offset_ms = 11952}
+    encoder = [{action = "loop", at_s = 0, duration_s = 24, period_s = 0.25}]
+    seeders = [{name = "edge", site = "east", count = 6, upload_cap_mbps = 50}]
+    viewers = [{name = "home", count = 1}]
+    faults = [
+      {at_s = 8.46, duration_s = 5.53, action = "kill", target = "active_publisher"},
+      {at_s = 9.8, duration_s = 5.29, action = "kill", target = "east", count = "all"},
+    ])");
+}
+
+// The late primary's pipe ends before it reaches the timestamps of its checkpoint, so it has compared nothing.
+TEST(ContinuitySeedTest, InputThatEndsBeforeItsCheckpointRepeatsNothingOfTheOtherSideOfASplit) {
+  expect_true_reports(R"(
+    seed = 963108
+    duration_s = 12
+    stream = {bitrate_kbps = 300, keyframe_interval_s = 2}
+    publisher = {site = "east", keeps_state = true, standby = true, standby_site = "west", standby_offset_ms = -3186}
+    encoder = [{action = "loop", at_s = 0, duration_s = 12, period_s = 7}]
+    seeders = [
+      {name = "east_edge", site = "east", count = 3, upload_cap_mbps = 50, rtt_ms = [0, 20]},
+      {name = "west_edge", site = "west", count = 3, upload_cap_mbps = 50, rtt_ms = [0, 20]},
+    ]
+    viewers = [{name = "home", count = 6, rtt_ms = [20, 150]}]
+    faults = [
+      {at_s = 7.01, duration_s = 3.74, action = "split", target = "west"},
+      {at_s = 10.27, duration_s = 0.24, action = "kill", target = "east", count = "all"},
+      {at_s = 10.27, duration_s = 0.24, action = "kill", target = "west", count = "all"},
+    ])");
+}
+
+TEST(ContinuitySeedTest, LateCopyOfAStillPictureRepeatsNothingAfterAConcurrentStart) {
+  expect_true_reports(R"(
+    seed = 961351
+    duration_s = 24
+    stream = {bitrate_kbps = 300, size_variation = 0.3}
+    publisher = {site = "east", input_queue_s = 8, standby = true, standby_site = "west", standby_offset_ms = 10416}
+    encoder = [{action = "still", at_s = 4, duration_s = 9}, {action = "stall", at_s = 6.08, duration_s = 6.02}]
+    seeders = [
+      {name = "east_edge", site = "east", count = 3, upload_cap_mbps = 50, rtt_ms = [0, 20]},
+      {name = "west_edge", site = "west", count = 3, upload_cap_mbps = 50, rtt_ms = [0, 20]},
+    ]
+    viewers = [
+      {name = "home", count = 3, loss_percent = [0, 3], rtt_ms = [20, 150]},
+      {name = "late", count = 1, join_s = [0, 21.16], rtt_ms = 40, expects_refusals = true},
+    ]
+    faults = [
+      {at_s = 10.71, duration_s = 0.32, action = "kill", target = "east", count = "all"},
+      {at_s = 10.71, duration_s = 0.32, action = "kill", target = "west", count = "all"},
+      {at_s = 13.59, duration_s = 1.36, action = "split", target = "west"},
+    ])");
+}
+
+TEST(ContinuitySeedTest, FeedsThatReturnTogetherAfterARestartAreNoCommonStart) {
+  expect_true_reports(R"(
+    seed = 965803
+    duration_s = 15
+    stream = {bitrate_kbps = 300, size_variation = 0.3}
+    publisher = {standby = true, feed_transport = "rtp", standby_offset_ms = -9528}
+    encoder = [{action = "filler", at_s = 0, duration_s = 22}]
+    seeders = [{name = "edge", count = 6, upload_cap_mbps = 50, rtt_ms = [0, 20]}]
+    viewers = [{name = "home", count = 1}]
+    faults = [
+      {at_s = 11.66, duration_s = 2.47, action = "lose_feed", target = "publisher"},
+      {at_s = 11.66, duration_s = 1.49, action = "lose_feed", target = "standby"},
+      {at_s = 12.06, duration_s = 0.42, action = "kill", target = "publisher"},
+      {at_s = 12.06, duration_s = 0.35, action = "kill", target = "standby"},
+    ])");
+}
+
+TEST(ContinuitySeedTest, EarlyCopyThatBeginsAfterAnUnseenEncoderRestartHasTrueBounds) {
+  expect_true_reports(R"(
+    seed = 965730
+    duration_s = 22
+    stream = {bitrate_kbps = 300}
+    publisher = {standby = true, standby_offset_ms = 11342}
+    encoder = [{action = "restart", at_s = 1, duration_s = 1.03}]
+    seeders = [{name = "edge", count = 6, upload_cap_mbps = 50}]
+    viewers = [{name = "home", count = 1}]
+    faults = [{at_s = 0.58, duration_s = 12.3, action = "kill", target = "publisher"}])");
+}
+
 TEST(ContinuitySeedTest, LateRtpCopyOfAStillPictureContinuesACheckpointExactly) {
   const Report report = simulate_scenario(R"(
     seed = 950390

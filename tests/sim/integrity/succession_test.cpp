@@ -969,6 +969,23 @@ TEST(SuccessionTest, AmbiguitiesOfTheCheckerGiveTheSameCommits) {
             list_commits(primary, {.start_time = 14s, .lag = 14s, .input_duration = 40s}, 9));
 }
 
+// Both publishers start within one iteration. The first history requires an exact takeover, which repeats an iteration
+// in the second.
+TEST(SuccessionTest, LateCopyOfALoopEqualsAPunctualOneUntilEitherPublisherHasSeenItRepeat) {
+  const auto list_commits = [](Duration primary_lag, Duration loop_duration) {
+    const PublisherPlan standby{
+        .start_time = 11s, .lag = 10s, .input_duration = 40s, .loop_duration = loop_duration, .is_standby = true};
+    PublisherPlan primary = standby;
+    primary.lag = primary_lag;
+    primary.kill_time = 16'500ms;
+    primary.is_standby = false;
+    std::vector<Commit> commits = simulate_succession({{primary, standby}, 19s}).commits;
+    EXPECT_NE(commits.at(commits.size() - 1).descriptor.epoch, commits.at(0).descriptor.epoch);
+    return commits;
+  };
+  EXPECT_EQ(list_commits(10s, 1h), list_commits(0s, 10s));
+}
+
 // The early standby cannot be told from a punctual one, and passes over an iteration. The primary's return then adds
 // exactly that iteration, so the stream is the encoder's.
 TEST(SuccessionTest, TakeoverFromAnEarlyCopyOfALoopCompletesTheEncodersExactBytes) {
