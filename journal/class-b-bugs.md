@@ -7,17 +7,17 @@ Version 0.3.0 had 24 recorded bugs that break a promise of time or stop a viewer
 | --- | --- | --- |
 | The publisher returns near a deadline | Open | The checker's bound assumes that publication takes no time. It takes about 100 ms, and a pool at utilization u needs u seconds to give all viewers one segment. [Six attempts](load-shedding.md#not-solved-the-backlog-of-a-publisher) and [waiting jobs](bugs/late-publisher.md). Bound: with 400 ms left, the checker itself proves all 11 violations unavoidable. With 700 ms and a round trip of 300 ms, the seeders can send for 400 ms, and learn of no loss in the first 300. Without repairs, 436 packets at 10% loss need four copies for a 96% chance: 340 Mbit for the test's 20 viewers, where its pool carries 112. |
 | A live delay of 2 or 3 s, narrow links, and a slow stream on one | Open | [Too few repair rounds](bugs/recovery-with-few-rounds.md). |
-| Small caps | Reduced | A site's loss with caps of 25 Mbit/s [is fixed](site-loss.md#small-caps). With caps of 1 Mbit/s, eight senders deliver about 6 Mbit/s, which successive large segments need too. |
+| Small caps | Reduced | A site's loss with caps of 25 Mbit/s [is fixed](site-loss.md#small-caps). With caps of 1 Mbit/s, eight senders deliver about 6 Mbit/s, which successive large segments need too. Attempting segments without a reserve for repairs raised the skips of eight seeds from 109 to 237. |
 | Most seeders' uplinks fall | Open | [Reduced earlier](bugs/recovery-with-few-rounds.md). Not attempted. |
 | A half-isolated pool restarts; a second failure in a split; late reports in splits | Open | Not attempted. |
-| A busy pool stalls or restarts | Open | [Nine fixes and six failures](bugs/busy-pool-fault-before-a-segment.md). Not attempted. |
-| The same with browsers | Open | Four handshakes cost 3.4 s of a viewer's traffic, so a pool at 80% does nothing else for 2.7 s. Simulated at 89%, the handshakes also delayed replication, and a segment was never published. Fewer spares change nothing there: 3,123 violations against 3,102. Viewers without loss never drop a backlog; changing that was not tried. |
-| A site's failure leaves a full pool | Reduced | [Fixed for a pool that the handshakes filled](site-loss.md). Serving by play time gained nothing at 75 to 80% of the caps. |
-| Restoration needs most of a link; a long or slow restart | Open | [Seven attempts](replication.md). Not attempted. |
+| A busy pool stalls or restarts | Reduced | [Nine fixes and six failures](bugs/busy-pool-fault-before-a-segment.md), and [two more fixes](bugs/cpu-backlog-taken-for-a-slow-link.md). |
+| The same with browsers | Reduced | Four handshakes cost 3.4 s of a viewer's traffic, so a pool at 80% does nothing else for 2.7 s. Simulated at 89%, the handshakes also delayed replication, and a segment was never published. Fewer spares change nothing there: 3,123 violations against 3,102. [Browsers now open no further sessions](site-loss.md#a-restart-of-a-pool-with-browsers), which saves a third of the skips. |
+| A site's failure leaves a full pool | Reduced | [Fixed for a pool that the handshakes filled](site-loss.md). [Fixed for a large pool](site-loss.md#the-cause-of-those-skips). In a trace of nine small seeders, two senders took the shares of two dead ones, queued 475 ms, and then overflowed the 6 Mbit/s link. That remains. |
+| Restoration needs most of a link; a long or slow restart | Open | [Seven attempts](replication.md). After a long restart, slow seeders spend most of the 2 s on the unpublished segments that viewers need. Fetching the old ones first lowered the violations of two seeds from 8 to 5, and from 5 to 4 after a short restart. It fixes no run, and is not kept. |
 | Cut-off seeders lower the quorum | Open | Bound: the publisher observes the same silence from a failed seeder, and waiting for that one would stop the stream. |
 | A stalled output delays reports | Open | [Written bytes cannot be recalled](bugs/stalled-output.md), so a begun segment's outcome waits for its reader. Bound: a player may start reading 1.5 s late and lose nothing, and 1 s after a deadline it looks like one that never will. Reporting a queued segment as played would be in time, but false if `watch` is then killed. |
 | Late reports with one seeder left | Fixed | [0 of 1,200 viewers](bugs/late-report-with-one-seeder-left.md). |
-| Viewers that lack CPU time | Open | [Traced](bugs/simultaneous-start-skips.md). Not attempted. |
+| Viewers that lack CPU time | Open | [Traced](bugs/simultaneous-start-skips.md#short-pauses), with four more attempts. |
 | An uplink queue of 5 s; an uplink for one copy | Open | Not attempted. |
 | A publisher near its CPU limit never catches up | Fixed | [It needs 6.6 s](bugs/publisher-near-its-cpu-limit.md), which an expected failure still records. |
 | A viewer waits beside free capacity | Fixed | [Each retry also probes a larger seeder](full-pool-admission.md). |
@@ -46,4 +46,4 @@ Both failed on their one seed after unrelated changes. Seeds 1 to 8, simulated, 
 | `KnownIssueCrowdThatIdleSeedersOfOneCoreAdmitIsShedAgain`: viewers that play afterwards | 844 to 865, mean 853 | 843 to 863, mean 852 |
 | The same: seeds at or under its limit of 850 | 3 | 3 |
 
-Neither is fixed. They are now bounded expected failures: at most 12 violations and two unstarted viewers, and over 835 playing viewers.
+`TwoStalls` had [a cause that is fixed](bugs/cpu-backlog-taken-for-a-slow-link.md), and its strict test is back. Other seeds can still have up to four violations. The crowd is a bounded expected failure, with over 835 playing viewers.

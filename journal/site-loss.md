@@ -54,3 +54,24 @@ source, and it then copies the segment to its peers ahead of all viewers. While 
 | unlimited | 4, 15, 13, 3 |
 | 0.5 s of the grant | 0, 0, 0, 0 |
 | 1 s, which is the usual range (kept) | 0 and 0 on seeds 2 and 3 |
+
+## A restart of a pool with browsers
+
+Eight seeders at 70% restart after 0.2 s. Four handshakes with each browser take 3.2 s, and the timeline showed a second wave as long: the silence had made every browser probe
+all other seeders. `SessionRetention` now limits it to its senders and one spare, until a known process answers.
+
+| 1,400 browsers, seeders of 0.12 cores | segments that a browser skips after the restart |
+| --- | --- |
+| before | 7.1 |
+| Suspected senders count as sessions, and starvation lifts no limit | 6.7. The restarted seeders offer nothing at first, so their browsers replaced them. |
+| Only former senders are probed, with no spare and no timeout | 3.5. A browser whose senders had died would never return. |
+| `SessionRetention`, measured together with the session cost below | 4.9, against 7.3 |
+
+With 560 browsers on seeders of 0.05 cores it gains less, 6.9 against 8.0: the simulator reads up to 1,024 datagrams before it sends, which takes such a seeder seconds. Dropping
+the backlog of loss-free browsers gained nothing, and neither did a timeout of 8.5 s. When four near seeders of 16 without `--site` died at once, 460 browsers skipped 0 and 2 segments with it, and 1 and 2 without.
+
+`recovery` stays broken. Five handshakes take 4 s, the restarted seeders need about 1 s for the newest segments, and the first required segment is due 5 s after the failure.
+
+**Not finished.** The CPU estimate takes a browser's handshake for the cost of media, so a seeder sheds browsers that it has just admitted. Counting each opening as 450 kB more
+of setup work lowered the skips of a join surge from 666 to 27, on two seeds of the smaller pool. It is not kept, because only a Hello says that a client has a session, and a Hello
+does not say that the session is new: a mass switch of streams would inflate the estimate. The transports would have to report their handshakes.

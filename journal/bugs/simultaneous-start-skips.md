@@ -22,4 +22,19 @@ one skip in 12 simulated starts of 500 viewers.
 **What failed.** For its first 5 s, a viewer did not start while it had abandoned the following segment. Two real runs skipped 37 and 11
 segments, against 4 and 45 without that, and six simulated ones did not change. It was not kept.
 
+## Short pauses
+
+A trace of that simulation showed another cause. Bursts that wait in the socket during a pause are read at once, so they measure an unlimited link, and the viewer then overflows its real one.
+The fetcher detects only pauses of 400 ms. None of these changes is kept.
+
+| change | skips per seed |
+| --- | --- |
+| none | 0.75, on 24 seeds |
+| Pauses count from 100 ms, or from 200 ms | 0.67 and 0.42, on 12 |
+| From 100 ms, only the pending jobs' measurements are discarded | 0.54, on 24. Viewers then start earlier, and lose their second segment instead. |
+| Only their burst rates are | 1.7, on 24 |
+| The third row, and a new viewer adds three or six times the pause to its reserve | 1.6 and 5.1, on 16 |
+
+The kernel's receive timestamps would make the measurements exact, but a browser has none.
+
 **Test.** `KnownIssueCpuShortageTest.ViewersThatLackCpuTimeAtTheirStartSkip` pauses the viewers as their host did.

@@ -6,6 +6,10 @@
 
 namespace braidcast {
 
+// Such a sender stamps a whole batch of bursts with one time, and sends them at the rate of its CPU. That would pass
+// for a queue on the home link.
+inline bool has_cpu_backlog(const Path& path) { return path.is_saturated() && path.get_status().load.is_cpu_limited; }
+
 // What to add to each timeout while most senders are short of CPU time. They send no backlog notices, and a viewer that
 // took their delay for a failure would multiply its messages. See journal/overload.md.
 inline Duration compute_pool_delay(const Paths& paths) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "fetch/pool_delay.h"
 #include "fetch/request_repetition.h"
 
 namespace braidcast {
@@ -76,7 +77,10 @@ TimePoint ViewerJobMonitor::compute_min_timeout(const Path& path, const PendingJ
     const Duration backlog = path.get_backlog() + (path.is_saturated() ? kCpuBacklogError : 0ms);
     const TimePoint latest_time =
         std::max(job.deadline - state.round_duration * kQueuedJobRoundCount, expected_time + backlog);
-    timeout = std::max(timeout, std::min(expected_time + state.pool_delay, latest_time));
+    // A job that moved would wait again from the start, so it stays at a sender that has it and is still heard.
+    const TimePoint wait_start_time =
+        job.is_acknowledged ? std::max(expected_time, path.get_last_receive_time()) : expected_time;
+    timeout = std::max(timeout, std::min(wait_start_time + state.pool_delay, latest_time));
     const auto is_heard = [&](const auto& other) { return other->get_last_receive_time() > expected_time; };
     if (std::ranges::none_of(state.paths, is_heard)) timeout = std::max(timeout, expected_time + kPoolStallTimeout);
   }
@@ -102,6 +106,12 @@ void ViewerJobMonitor::record_sent_job(TimePoint now, Path& path, const PendingJ
   if (arrival_rate > DataRate{}) {
     const bool is_home_rate = arrival_rate < path.get_upload_cap() * kMeasurableCapFraction;
     sample.arrival_rate = is_home_rate ? arrival_rate : kUnlimitedRate;
+  }
+  // Only a fast burst of a sender that lacks CPU time says anything about the home link.
+  if (has_cpu_backlog(path)) {
+    if (sample.arrival_rate < get_state().subscription.profile.get_rate() * 2) sample.arrival_rate.reset();
+    sample.queue_delay.reset();
+    sample.is_split = false;
   }
   link_.add_burst(now, path, sample);
 }

@@ -177,7 +177,9 @@ bool CandidatePool::accept_pool_tag(TimePoint now, const Endpoint& source, const
 
 void CandidatePool::add_welcome(const ConnectionOffer& offer, const Welcome& welcome) {
   if (Candidate* candidate = find_candidate(offer.endpoint)) {
+    session_retention_.add_offer(*candidate, offer);
     candidate->offer = offer;
+    candidate->process_id = offer.process_id;
     if (candidate->is_bootstrap) candidate->record.site = welcome.site;
     update_nearest_site(*candidate);
     candidate->answer_time = offer.load.is_draining ? kDistantPast : offer.hello_time;
@@ -229,8 +231,10 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
   const bool can_skip_senders = candidates_.size() >= kSmallCandidateCount ||
                                 (count == 1 && std::ranges::any_of(candidates_, is_live_alternative));
   std::optional<SessionLimit> session_limit;
-  if (has_sessions_)
+  if (has_sessions_) {
     session_limit.emplace(now, candidates_, fetcher, shortage, count == 1 && shortage == Shortage::kNone);
+    session_retention_.check_senders(now, candidates_, fetcher);
+  }
   // The last live seeders may refuse while they start or are full. Their turn among the dead ones would take seconds,
   // and only a connection announces the segments that too few seeders cannot publish.
   // The one that answered last counts however long ago that was.
@@ -266,6 +270,7 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
     const auto get_priority = [&](const Candidate& candidate) {
       const bool is_excluded = candidate.probe_time == now || !candidate.is_eligible(now, shortage) ||
                                (session_limit && !session_limit->allows_probe(candidate)) ||
+                               !session_retention_.allows_probe(now, candidate) ||
                                (can_skip_senders && fetcher.find_path(candidate.get_endpoint()) != nullptr);
       const bool is_preferred =
           (prefers_refusing && is_refusing(candidate)) || (prefers_larger && is_larger(candidate));

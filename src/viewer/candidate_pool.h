@@ -7,6 +7,7 @@
 #include "common/random.h"
 #include "fetch/viewer_fetcher.h"
 #include "protocol/websocket_url.h"
+#include "viewer/session_retention.h"
 
 namespace braidcast {
 
@@ -30,6 +31,7 @@ struct Candidate {
   TimePoint answer_time = kDistantPast;      // Of the latest answered Hello. It outlasts the offer.
   TimePoint avoided_until = kDistantPast;    // For loss, corruption or a false clock. Until then it is a last resort.
   TimePoint retrial_time = kDistantPast;     // From then on, too few senders are reason enough to use it.
+  ProcessId process_id = 0;                  // Of the latest Welcome. It outlasts the offer.
   ConnectionOffer offer;
 
   // As corrupting, by other viewers.
@@ -105,6 +107,7 @@ class CandidatePool {
   std::vector<Candidate> unselected_candidates_;
   absl::node_hash_map<Endpoint, WebSocketUrl>
       urls_;  // Only configured and verified ones. A sender may outlive its candidate.
+  SessionRetention session_retention_;
 };
 
 }  // namespace braidcast

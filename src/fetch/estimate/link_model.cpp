@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/assert.h"
+#include "fetch/pool_delay.h"
 
 namespace braidcast {
 namespace {
@@ -190,7 +191,9 @@ bool LinkModel::detect_gradual_rise(TimePoint now) {
 void LinkModel::add_busy_period(TimePoint now, const Path& path, const BusyPeriod& period) {
   // While other slow paths are still being found, only a fast period says anything about the home link.
   const bool is_slow_period = kMaxIpPacketSize * period.packet_count < stream_rate_ * 2 * period.duration;
-  if (path.get_bottleneck_detector().has_bottleneck() || (now < period_evidence_time_ && is_slow_period)) return;
+  if (path.get_bottleneck_detector().has_bottleneck() ||
+      ((now < period_evidence_time_ || has_cpu_backlog(path)) && is_slow_period))
+    return;
   const std::optional<DataRate> step_rate = capacity_.add_period(now, period, path.get_upload_cap());
   if (step_rate.value_or(kUnlimitedRate) > stream_rate_ * kMaxStepRateFactor && !detect_gradual_rise(now)) return;
   // The loss and the queue so far are those of bursts that were planned for another capacity.
@@ -212,7 +215,7 @@ void LinkModel::add_status(TimePoint now, const Path& path) {
   if (!features_.has_link_limits) return;
   const bool follows_step = now < step_time_ + kStepDuration;
   const std::optional<BusyPeriod> period =
-      queue_.add_status(now, path.get_id(), path.compute_status_delay(now), follows_step);
+      queue_.add_status(now, path.get_id(), has_cpu_backlog(path) ? 0ms : path.compute_status_delay(now), follows_step);
   const bool is_burst = has_exact_periods(path) && path.get_status().burst_packet_count >= BurstSizer::kMinBurstSize;
   if (period && (is_burst || is_buffering())) add_busy_period(now, path, *period);
   // The Status of a split job does not show when its packets entered the queue.

@@ -1,5 +1,6 @@
 // Faults of all seeders of a busy pool. Most strike 40 ms before a segment begins, so that viewers can drop the least.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <ranges>
 #include <utility>
@@ -56,13 +57,14 @@ TEST_P(BusyPoolTest, FaultOfAllSeedersBreaksNoPromise) {
     EXPECT_TRUE(check_report(simulate_pool_fault(GetParam(), seed))) << "seed " << seed;
 }
 
-INSTANTIATE_TEST_SUITE_P(Cases, BusyPoolTest,
-                         testing::Values(PoolFaultCase{"StallOnASharedCore", kSharedCoreKeys, 860, kStallKeys},
-                                         PoolFaultCase{"RestartOnASharedCore", kSharedCoreKeys, 860, kRestartKeys},
-                                         PoolFaultCase{"LongStallOnASharedCore",
-                                                       "count = 6, cpu_cores = 0.15, cpu_share_percent = 16.67", 290,
-                                                       kLongStallKeys}),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Cases, BusyPoolTest,
+    testing::Values(PoolFaultCase{.name = "TwoStalls", .fault_keys = kTwoStallsKeys, .seed_count = 1},
+                    PoolFaultCase{"StallOnASharedCore", kSharedCoreKeys, 860, kStallKeys},
+                    PoolFaultCase{"RestartOnASharedCore", kSharedCoreKeys, 860, kRestartKeys},
+                    PoolFaultCase{"LongStallOnASharedCore", "count = 6, cpu_cores = 0.15, cpu_share_percent = 16.67",
+                                  290, kLongStallKeys}),
+    testing::PrintToStringParamName());
 
 class KnownIssueBusyPoolTest : public testing::TestWithParam<PoolFaultCase> {};
 
@@ -83,27 +85,40 @@ TEST_P(KnownIssueBusyPoolTest, FaultOfAllSeedersCanBreakAPromise) {
   EXPECT_FALSE(GetParam().is_strict) << "no seed violates a promise";
 }
 
-INSTANTIATE_TEST_SUITE_P(Cases, KnownIssueBusyPoolTest,
-                         testing::Values(PoolFaultCase{.name = "Stall", .fault_keys = kStallKeys},
-                                         PoolFaultCase{.name = "LongStall", .fault_keys = kLongStallKeys},
-                                         PoolFaultCase{.name = "TwoStalls", .fault_keys = kTwoStallsKeys},
-                                         PoolFaultCase{.name = "RestartOnASharedCore",
-                                                       .seeder_keys = kSharedCoreKeys,
-                                                       .viewer_count = 860,
-                                                       .fault_keys = kRestartKeys,
-                                                       .first_seed = 9},
-                                         PoolFaultCase{.name = "Restart",
-                                                       .fault_keys = kRestartKeys,
-                                                       .max_recovery_count = 450 * 4,
-                                                       .max_replication_count = 5,
-                                                       .is_strict = true},
-                                         PoolFaultCase{.name = "ReplicationAfterARestart",
-                                                       .viewer_count = 360,
-                                                       .fault_keys = kRestartKeys,
-                                                       .min_utilization = 0.45,
-                                                       .max_recovery_count = 18 * 4,
-                                                       .max_replication_count = 5}),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Cases, KnownIssueBusyPoolTest,
+    testing::Values(PoolFaultCase{.name = "Stall", .fault_keys = kStallKeys},
+                    PoolFaultCase{.name = "LongStall", .fault_keys = kLongStallKeys},
+                    PoolFaultCase{
+                        .name = "TwoStalls", .fault_keys = kTwoStallsKeys, .max_recovery_count = 4, .first_seed = 2},
+                    PoolFaultCase{.name = "RestartOnASharedCore",
+                                  .seeder_keys = kSharedCoreKeys,
+                                  .viewer_count = 860,
+                                  .fault_keys = kRestartKeys,
+                                  .first_seed = 9},
+                    PoolFaultCase{.name = "Restart",
+                                  .fault_keys = kRestartKeys,
+                                  .max_recovery_count = 450 * 4,
+                                  .max_replication_count = 5,
+                                  .is_strict = true},
+                    PoolFaultCase{.name = "ReplicationAfterARestart",
+                                  .viewer_count = 360,
+                                  .fault_keys = kRestartKeys,
+                                  .min_utilization = 0.45,
+                                  .max_recovery_count = 18 * 4,
+                                  .max_replication_count = 5}),
+    testing::PrintToStringParamName());
+
+// Expected failure: the handshakes alone take 4 s. With sessions at every seeder, no browser would play for 7 s.
+TEST(KnownIssueCpuShortageTest, RestartCostsBrowsersOverTwoSegments) {
+  const Report report = simulate_scenario(R"(duration_s = 28
+      seeders = [{name = "edge", count = 8, upload_cap_mbps = 2e4, cpu_cores = 0.12}]
+      viewers = [{name = "home", count = 1400, join_s = [0, 16], rtt_ms = 40, transport = "webtransport"}]
+      faults = [{at_s = 21.96, target = "edge", count = "all", action = "kill", duration_s = 0.2}])")
+                            .report;
+  EXPECT_LT(report.skips_by_second.at(30), 1400 / 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.skips_by_second.at(27), 0), "skips_by_second");
+}
 
 class CpuShortageTest : public testing::TestWithParam<int> {};
 
