@@ -139,4 +139,5 @@ if __name__ == "__main__":
     parser.add_argument("--stream", default="")
     for option in ("--browser-directory", "--token-file", "--events"):
         parser.add_argument(option, type=pathlib.Path, required=True)
-    sys.exit(run_viewer(parser.parse_args()))
+    # The interpreter's finalization can crash while the server's threads run.
+    os._exit(run_viewer(parser.parse_args()))

@@ -6,6 +6,7 @@ import ctypes
 import fcntl
 import hashlib
 import json
+import math
 import os
 import pathlib
 import re
@@ -387,7 +388,9 @@ class Deployment:
         libc.if_nameindex.restype = ctypes.POINTER(ctypes.c_byte)
         while self.is_recording:
             start_time = time.time()
+            self.record.rtnl_waits.append((start_time, math.inf))  # The wait can outlast the scenario.
             libc.if_freenameindex(libc.if_nameindex())
+            self.record.rtnl_waits.pop()
             if time.time() - start_time > MIN_RECORDED_RTNL_WAIT_S:
                 self.record.rtnl_waits.append((start_time, time.time()))
             time.sleep(MONITOR_INTERVAL_S)
