@@ -13,6 +13,8 @@ from source_frames import list_track_frames
 MAX_TIMESTAMP_ERROR_S = 0.001
 MAX_PREROLL_DURATION_S = 3
 CATCH_UP_TIME_S = 5  # A page starts up to 2 s behind, and plays faster for about 4 s.
+# The launch of another browser takes the cores for seconds, and a page then regains about 80 ms a second.
+LAUNCH_RECOVERY_TIME_S = 15
 POSITION_INTERVAL_S = 0.2
 MAX_STALL_S = 0.2
 MAX_SCREEN_LATENESS_S = 0.5
@@ -124,6 +126,7 @@ def check_screen(record):
     """Once a page has caught up after its start, its position advances without a stall, at its live delay."""
     for viewer in list_browsers(record):
         start = min((event["time"] for event in viewer.get_events("played")), default=record.end) + CATCH_UP_TIME_S
+        start = max(start, record.browser_launch_time + LAUNCH_RECOVERY_TIME_S)
         end = min(viewer.end, record.end)
         samples = [event for event in viewer.positions if start <= event["time"] <= end]
         times = [start, *(sample["time"] for sample in samples), end] if start < end else []

@@ -286,6 +286,7 @@ class Deployment:
             time.sleep(MONITOR_INTERVAL_S)
         # The viewer joins with the page's first event, not with the browser's launch.
         self.get_process(name).run.start = int(re.search(r'"time_ms":(\d+)', log_path.read_text())[1]) / 1000
+        self.record.browser_launch_time = time.time()
         # Chromium resets the nice value that it inherits, so other work on the machine would starve it.
         os.setpriority(os.PRIO_PGRP, self.get_process(name).popen.pid, os.getpriority(os.PRIO_PROCESS, 0))
 

@@ -13,6 +13,7 @@ FRAME_RATE = 25
 FEED_PORT = 5000
 NULL_PID = 0x1FFF
 RTP_VERSION_AND_TYPE = 0x8021  # Version 2, with MPEG-TS.
+RTMP_STREAM_KEY = "stream-key-of-the-audit"
 SRT_LATENCY_S = 0.12
 INPUT_OPTIONS = f"-f lavfi -i testsrc2=size=480x270:rate={FRAME_RATE} -f lavfi -i anoisesrc=seed=1"
 RATE_OPTIONS = "-vf noise=alls=20:allf=t -c:v libx264 -sc_threshold 0 -b:v 3600k -maxrate 3600k -bufsize 400k"
@@ -30,11 +31,13 @@ def encode_clip(path, duration_s, options):
 
 
 def start_live_encoder(output_urls):
-    """Encodes in real time with B-frames, and sends the same bytes to each URL and to the returned pipe."""
-    outputs = "|".join(f"[f=mpegts:muxrate={SOURCE_BIT_RATE}:flush_packets=1:onfail=ignore]{url}"
-                       for url in ["pipe:1", *output_urls])
+    """Encodes in real time with B-frames, and sends the same media to each URL and to the returned pipe."""
+    formats = {url: "flv" if url.startswith("rtmp:") else f"mpegts:muxrate={SOURCE_BIT_RATE}"
+               for url in ["pipe:1", *output_urls]}
+    outputs = "|".join(f"[f={options}:flush_packets=1:onfail=ignore]{url}" for url, options in formats.items())
+    header_options = "-flags +global_header" * ("flv" in formats.values())
     command = (f"ffmpeg -nostdin -loglevel fatal {INPUT_OPTIONS.replace('-f lavfi', '-re -f lavfi')} -map 0 -map 1 "
-               f"{RATE_OPTIONS} -threads 1 -preset superfast -g 50 {AAC_OPTIONS} -f tee {outputs}")
+               f"{RATE_OPTIONS} -threads 1 -preset superfast -g 50 {AAC_OPTIONS} {header_options} -f tee {outputs}")
     return subprocess.Popen(command.split(), stdout=subprocess.PIPE).stdout
 
 
@@ -72,9 +75,11 @@ class Feed:
         self.pipe, self.queue = None, bytearray()
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.input_argument = {"udp": f"udp://{address}:{FEED_PORT}", "srt": f"srt://0.0.0.0:{FEED_PORT}",
-                               "rtp": f"rtp://{address}:{FEED_PORT}", "pipe": "-"}[transport]
+                               "rtp": f"rtp://{address}:{FEED_PORT}", "pipe": "-",
+                               "rtmp": f"rtmp://{address}:{FEED_PORT}/live/{RTMP_STREAM_KEY}"}[transport]
         self.delay_s = lag_s + (SRT_LATENCY_S if transport == "srt" else 0)
-        self.output_url = f"{transport}://{address}:{FEED_PORT}?pkt_size={FEED_DATAGRAM_SIZE}"  # Of a live encoder.
+        self.output_url = (self.input_argument if transport == "rtmp"  # Of a live encoder.
+                           else f"{transport}://{address}:{FEED_PORT}?pkt_size={FEED_DATAGRAM_SIZE}")
         if transport == "srt" and not has_live_encoder:
             self.destination = (f"127.0.{address.split('.')[2]}.1", FEED_PORT)
             subprocess.Popen(["srt-live-transmit", "-q", "-loglevel:fatal", "udp://%s:%d" % self.destination,

@@ -6,13 +6,13 @@ import itertools
 from browser_checks import MIN_DECODED_RATIO
 from encoder import FRAME_RATE
 from faults import LIVE_DELAY_S
+from hls_player import POLL_INTERVAL_S
 from media import GAP_TOLERANCE_S
 from record import compute_media_time
 
 TARGET_DURATION_S = 2
 # An origin that has started or skipped answers with status 503 for the duration of its playlist.
 PLAYLIST_DURATION_S = 8
-POLLING_MARGIN_S = 1.5  # The player's interval, and the segment after the end of a media segment.
 FALLBACK_TIMEOUT_S = 12  # The page tries the seeders for 8 s.
 MAX_PAGE_DELAY_S = 13  # The documented 11 s, and one media segment.
 PERIOD_S = 5
@@ -52,7 +52,7 @@ def check_hls_content(record):
 def check_hls_delay(record):
     """Outside the permitted gaps, each second of media is listed soon after its deadline, by one server of a group."""
     locate_content, origin = make_locator(record), record.feed_times[0]
-    max_delay_s = LIVE_DELAY_S + TARGET_DURATION_S + POLLING_MARGIN_S
+    max_delay_s = LIVE_DELAY_S + TARGET_DURATION_S + POLL_INTERVAL_S
     for servers in record.hls_groups:
         first_times = {}
         for playlist in record.playlists:

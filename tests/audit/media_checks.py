@@ -12,7 +12,9 @@ from encoder import FRAME_RATE, list_frame_hashes
 from gap_checks import check_gap_bounds, check_gap_reports
 from media import GAP_TOLERANCE_S, list_gaps, list_played_segments, locate_publications
 from record import EVENT_RESOLUTION_S, FILLER_PACKET, SOURCE_SIZE, compute_media_time
+from source_frames import list_track_frames
 
+MAX_CUT_FRAME_COUNT = 1  # The end of the output can divide a frame.
 STARTUP_TIMEOUT_S = 5
 MAX_INGEST_LAG_S = 0.25
 PLAYER_BUFFER_S = 0.2
@@ -163,6 +165,34 @@ def check_frames(record):
             yield record.feed_times[0] + index / FRAME_RATE, problem
 
 
+def check_remuxed_media(record):
+    """Each viewer plays every frame of an RTMP encoder once, and each segment as published and by its deadline."""
+    publications = record.get_publications()
+    for viewer in record.get_runs("watch") if record.is_remuxed else []:
+        output_offset = 0
+        for event in viewer.events:
+            content, problem = viewer.output[output_offset:output_offset + event.get("size_bytes", 0)], None
+            output_offset += len(content)
+            if event["event"] != "played" or event["gap"]:
+                problem = "was skipped, or follows a gap"
+            elif publication := publications.get(event["segment"]):  # A killed publisher may not have written it.
+                if hashlib.sha256(content).hexdigest() != publication["sha256"]:
+                    problem = "differs from the published bytes"
+                elif event["time"] > publication["ingest_time"] + viewer.live_delay_s + EVENT_RESOLUTION_S:
+                    problem = "was played late"
+            yield event["time"], problem and f"{viewer.name}: segment {event['segment']} {problem}"
+        played_tracks = list_track_frames(bytes(viewer.output))
+        for track, frames in list_track_frames(record.source).items():
+            played_frames = played_tracks[track][:-MAX_CUT_FRAME_COUNT]
+            equal_count = sum(1 for _ in itertools.takewhile(lambda pair: pair[0].digest == pair[1].digest,
+                                                             zip(frames, played_frames)))
+            due_count = sum(record.get_feed_time(frame.offsets.stop) < record.end - viewer.live_delay_s - 1
+                            for frame in frames)
+            yield record.end, None if equal_count == len(played_frames) >= due_count else (
+                f"{viewer.name} played {len(played_frames)} {track} frames, of which the first {equal_count} are the "
+                f"encoder's; expected {due_count}")
+
+
 def check_file_input(record):
     """A publisher that has read a file has published all of it when it exits."""
     for run in record.get_runs("publish"):
@@ -184,4 +214,4 @@ def check_load_count(record):
 
 
 MEDIA_CHECKS = [check_integrity, check_gap_reports, check_live_edge, check_continuity, check_stalls, check_frames,
-                check_file_input, check_load_count, check_progress, check_gap_bounds]
+                check_file_input, check_load_count, check_progress, check_gap_bounds, check_remuxed_media]

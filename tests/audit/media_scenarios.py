@@ -7,6 +7,10 @@ from home_link import HomeLink
 from pool import start_stream
 from publisher_scenarios import FAILURE_DURATION_S, FEED_LAG_S, WARM_UP_S
 
+# These locate the played bytes in the source. `remuxed_media` replaces them.
+SOURCE_BYTE_CHECKS = ("integrity", "gap_reports", "gap_bounds", "live_edge", "continuity", "stalls", "progress",
+                      "deadline", "recovery")
+
 
 def fail_seeders(injector, seeders):
     """Kills one seeder, then two, and then pauses one."""
@@ -19,6 +23,8 @@ def fail_seeders(injector, seeders):
 def run_live_encoder(deployment, injector, transport):
     """ffmpeg encodes live and feeds both publishers, while seeders and a publisher fail. No skip is permitted."""
     deployment.has_live_encoder = True
+    if transport == "rtmp":
+        deployment.record.is_remuxed, deployment.record.omitted_checks = True, SOURCE_BYTE_CHECKS
     seeders = start_stream(deployment, has_standby=True, transport=transport)
     injector.sleep_for(WARM_UP_S)
     fail_seeders(injector, seeders)
@@ -92,7 +98,8 @@ def run_browser_hls_fallback(deployment, injector):
 MEDIA_SCENARIOS = {
     "browser_hls_fallback": run_browser_hls_fallback,
     "hls_faults": run_hls_faults,
-    **{f"live_encoder_{name}": functools.partial(run_live_encoder, transport=name) for name in ("udp", "srt")},
+    **{f"live_encoder_{name}": functools.partial(run_live_encoder, transport=name)
+       for name in ("udp", "srt", "rtmp")},
     **{f"segments_{duration_ms}ms": functools.partial(run_short_segments, segment_duration_ms=duration_ms)
        for duration_ms in (100, 250)},
     "browser_segments_250ms": functools.partial(run_short_segments, segment_duration_ms=250, has_browsers=True)}

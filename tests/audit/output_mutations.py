@@ -1,6 +1,6 @@
 """Mutations of what browsers and HLS players got, of switches and of sites. See mutations.py."""
 
-from mutation_support import EVENT_INDEX, get_browser, register_mutation, remove_plays
+from mutation_support import EVENT_INDEX, get_browser, get_viewer, register_mutation, remove_plays
 
 
 def get_frames(record, track, index=EVENT_INDEX):
@@ -241,6 +241,22 @@ def freeze_fallback_picture(record):
 @register_mutation("hls_playback", "browser_hls_fallback")
 def delay_fallback(record):
     change_page_events(record, lambda event: {"program_time_ms": event["program_time_ms"] - 5000})
+
+
+@register_mutation("remuxed_media", "live_encoder_rtmp")
+def omit_remuxed_segment(record):
+    event = get_viewer(record).events[EVENT_INDEX]
+    remove_plays(get_viewer(record), lambda each: each is event)
+
+
+@register_mutation("remuxed_media", "live_encoder_rtmp")
+def stop_playing_remuxed_media(record):
+    remove_plays(get_viewer(record), lambda event: event["time"] > record.end - 4)
+
+
+@register_mutation("remuxed_media", "live_encoder_rtmp")
+def play_remuxed_segment_late(record):
+    get_viewer(record).events[EVENT_INDEX]["time"] += 1.5
 
 
 @register_mutation("continuity", "fading_links")

@@ -113,6 +113,8 @@ class Record:
     is_file_input: bool = False  # A file waits for the publisher, so `feed_times` do not date its bytes.
     browser_resumption_time_s: float = None  # Set by a known failure. Otherwise a browser has the limits of `watch`.
     has_unrelated_feeds: bool = False  # Two encoders, with neither common bytes nor a declared delay.
+    browser_launch_time: float = 0.0  # When the latest launch of a browser ended.
+    is_remuxed: bool = False  # Viewers get the source's frames, but not its bytes.
     has_uniform_loss: bool = False  # Whether every fault affects all viewers alike.
     runs: list = dataclasses.field(default_factory=list)
     datagrams: list = dataclasses.field(default_factory=list)  # Includes those that a partition then discards.
