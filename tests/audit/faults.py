@@ -164,6 +164,7 @@ class FaultInjector:
         self.log_fault(f"set {settings} on the links of", names)
         for name in names:
             self.deployment.network.change_link(name, **settings)
+            self.record.link_changes.append((time.time(), name, self.deployment.network.home_links[name]))
 
     def change_address(self, name):
         self.log_fault("change the address of", [name])

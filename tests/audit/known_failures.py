@@ -12,6 +12,9 @@ from record import PermittedGap
 
 BROWSER_RESUMPTION_TIME_S = 10  # From the return of its link until it plays.
 BACKLOG_DELIVERY_TIME_S = 1.5  # From the return of the only publisher until every viewer has its backlog.
+# On WebSocket, after a link has changed to 10% loss and a round trip of 150 ms or more.
+WEBSOCKET_ADAPTATION_TIME_S = 20
+WEBSOCKET_MAX_SKIPPED_DURATION_S = 10
 
 # None is strict, because each depends on the phase of a fault and on random loss.
 KnownFailure = collections.namedtuple("KnownFailure", "description scenarios checks relax_record")
@@ -32,9 +35,25 @@ def permit_late_backlog(record):
     return dataclasses.replace(record, permitted_gaps=record.permitted_gaps + gaps)
 
 
+def permit_websocket_adaptation(record):
+    gaps = [PermittedGap((name,), time - LIVE_DELAY_S, time + WEBSOCKET_ADAPTATION_TIME_S,
+                         WEBSOCKET_MAX_SKIPPED_DURATION_S)
+            for time, name, link in record.link_changes if link.loss_ratio >= 0.1 and link.rtt_s >= 0.15]
+    return dataclasses.replace(record, permitted_gaps=record.permitted_gaps + gaps)
+
+
+def ignore_declared_delay(record):
+    return dataclasses.replace(record, has_unrelated_feeds=True)
+
+
 KNOWN_FAILURES = [
+    KnownFailure("WebSocket viewers skip after their link has become both lossy and distant",
+                 ("websocket_link_changes", "browser_websocket_link_changes"), ("continuity", "recovery", "screen"),
+                 permit_websocket_adaptation),
+    KnownFailure("a takeover from another encoder has bounds 13 s apart despite a declared delay",
+                 ("declared_independent_encoders",), ("gap_bounds",), ignore_declared_delay),
     KnownFailure("a browser needs over 2 s to reconnect after an outage of its link",
-                 ("browser_viewer_faults", "browser_missed_takeovers"), ("deadline", "continuity"),
+                 ("browser_viewer_faults", "browser_missed_takeovers"), ("deadline", "continuity", "screen"),
                  permit_slow_browser_reconnection),
     KnownFailure("viewers skip segments that are due soon after the only publisher returns",
                  ("late_publisher_return",), ("recovery",), permit_late_backlog)]

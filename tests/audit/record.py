@@ -115,6 +115,7 @@ class Record:
     has_unrelated_feeds: bool = False  # Two encoders, with neither common bytes nor a declared delay.
     browser_launch_time: float = 0.0  # When the latest launch of a browser ended.
     is_remuxed: bool = False  # Viewers get the source's frames, but not its bytes.
+    link_changes: list = dataclasses.field(default_factory=list)  # (time, viewer name, its new HomeLink)
     has_uniform_loss: bool = False  # Whether every fault affects all viewers alike.
     runs: list = dataclasses.field(default_factory=list)
     datagrams: list = dataclasses.field(default_factory=list)  # Includes those that a partition then discards.
