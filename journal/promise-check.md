@@ -20,15 +20,21 @@ All figures are of real processes on one machine, a 32-core AMD EPYC virtual mac
 | A replacement seeder catches up, and takes load within 5 s | `uptake` | The capture and its events, in a rolling restart. |
 | No media without a valid token or a validated address, none beyond a grant, and no effect on another's connection | `access` | The capture, and clients that ask for 100 Mbit/s, change their port, or close another's connection. |
 | Ciphertext on the wire, no key in a log | `confidentiality` | Sampled packets and all logs. |
+| A published segment has holders outside each site | `sites` | Seeders' events at the time of publication. |
+| A switch starts soon, and the old stream stops | `switches` | Events, and the capture by stream. |
+| A page gets every frame once, and preroll starts at a keyframe, lasts at most 3 s and precedes the first play | `browser_frames`, `preroll` | The worker's records against the audit's own demuxer: bytes, timestamps and parameter sets. |
+| A page decodes its frames, does not stall, and holds its delay | `pictures`, `screen`, `hls_playback` | The element's frame count, and its position five times a second. |
+| HLS has the source's bytes, marks each break, is equal on all origins and is on time | `hls_content`, `hls_delay` | Every playlist and media segment that a polling client got. |
+| RTMP changes no coded frame, also through a takeover | `remuxed_media` | The players' frames against the encoder's own copy. |
 | No crash, exit status 0 on SIGTERM and at the end of a stream, `watch` under 30 MB | `processes` | Exit statuses and `VmHWM`. |
 
-The 64 scenarios typically have 8 seeders, half of them with two threads, 6 `watch` viewers (three of them on emulated
-links of 2% and 60 ms, 5% and 150 ms, 10% and 300 ms) and 30 `load` viewers. Every run also applies 49 mutations to
-copies of its records, at least one per check, and does not pass unless each is detected.
+The scenarios typically have 8 seeders, half of them with two threads, 6 `watch` viewers (three of them on emulated
+links of 2% and 60 ms, 5% and 150 ms, 10% and 300 ms) and 30 `load` viewers. Every run also applies mutations to
+copies of its records, at least one per check, and does not pass unless each is detected. [Release 0.4.0](#release-040) has the latest counts.
 
-Not checked: a full disk
-or a closed pipe; the HTTP and CDN outputs; variable bit rates; CPU overload; loss between seeders; pools of more than 9.
-Native viewers' links use the product's own `--emulate-link`. source-byte-checks.md has the later checks and runs.
+Not checked: a full disk or a closed pipe; CPU overload; loss between seeders; pools of more than 12; the C library; a page's sound;
+a site that is cut off from the viewers too.
+Most native viewers' links use the product's own `--emulate-link`. source-byte-checks.md has the later checks and runs.
 
 ## Findings
 
@@ -329,3 +335,42 @@ Remaining limits of the fix, from reading the code and not tested:
   and its backlog would be repeated. The guarantees state that presumption; `paused_standby` feeds only UDP.
 - A stall of the input thread alone is not detected, because the interval is measured on the event loop.
 - A standby whose updates are over 250 ms apart at least every 500 ms does not take over while that lasts.
+
+## Release 0.4.0
+
+The audit was extended by an author who wrote none of the product. The runs below used six reserved cores of a 32-core virtual machine whose load
+average was 40 to 100.
+
+### Holes in the audit
+
+| hole | cause | change |
+| --- | --- | --- |
+| A page that omitted audio would pass. | Worse than that: the sources had MPEG audio Layer II, which the page ignores, so no audio frame had ever been compared. | The sources have AAC. Each frame must appear once, in order, with its timestamp. Seven mutations of each track test that. |
+| Preroll was not recorded. | The page dispatches no event for it. | The recorder takes it from the worker's messages. |
+| `progress` and `pictures` omitted viewers that switch. | | Both apply to each visit of a stream. `pictures` now counts only the frames that were due, because a page gets segments up to 4 s early. |
+| `browser_switches` timed out. | Not the product. Each check and each mutation split the capture by stream again, so the checks took about 3 minutes after a scenario of 80 s, against a limit of 5. | The split is cached. A scenario prints its stack before its timeout. |
+| The mutation `delay_skip_report` went undetected. | It added 1.5 s to a handover, which now comes up to 0.8 s early. | It counts from the deadline. |
+| `stalls` failed for pages by up to 0.57 s. | It models a player without a buffer, and a page gets its segments early. | `screen` checks the element's position instead: no stall over 0.2 s, and at most 0.5 s behind the live delay. |
+
+New scenarios: three sites of which each is killed, paused or split off while viewers of all transports switch streams; `watch`'s own switches; two CDN
+origins, `watch --http` and both browsers behind nginx; segments of 100 and 250 ms with the automatic delay; a live ffmpeg over UDP, SRT and RTMP; and
+links of the audit's own that change or fade behind a 750 kB queue, for `watch`, Chromium and Firefox on UDP and TCP.
+
+### Product defects
+
+| defect | evidence | state |
+| --- | --- | --- |
+| WebSocket viewers skip after a link becomes lossy and distant. | A step from 20 to 300 ms at 10% loss cost four `watch` viewers 11 to 19 s each, 60 of 292 segments, and Chromium and Firefox 19 and 7 s. UDP and WebTransport skipped 0 of 452 on the same steps. No CPU wait exceeded 20 ms. | After b7126632: 15 of 292 and 5 of 160. An expected failure. |
+| A WebSocket viewer skips in a fade that is milder than a permitted outage. | 3 Mbit/s for 4 s cost three of four viewers a segment. | Not seen after b7126632, on the same seed. |
+| A takeover from another encoder has bounds that are 13 s apart. | 5 of 8 takeovers, with and without a declared delay. The bounds were true. | Documented without a declared delay, so `independent_encoders` now permits it. With one, it is an expected failure. |
+
+A page shows a picture up to 5.8 s after its ingest just after a switch, and is back within 4 s about 5 s later. docs/startup.md describes that start.
+
+### Effects of the machine
+
+- Firefox's page posted nothing for the last 7 s of one run, not even its status. At that time, unrelated scripts that normally take 2 s took 150 s, and the
+  next scenarios did not start, which fits a wait for the kernel's RTNL lock. The audit recorded only waits that had ended, and now records a pending one.
+  That scenario passed on the next seed.
+- The first Chromium of a scenario fell up to 1.3 s behind while the other browsers were launched on its cores, and regained 80 ms a second.
+  `screen` therefore starts 15 s after the last launch.
+- The recorder's Python process crashed at its exit after the page had reported the stream's end. It now exits without finalization.
