@@ -156,6 +156,10 @@ The other eight remain, and the checker still counts them:
 - In 960371, 962085 and 964916, a publisher stepped down while it paced a backlog of a short loop. The checker locates such segments at their latest occurrence, which
   [can be wrong](continuity-checks.md#ground-truth). The logs of the first and the last fit an exact continuation. That was not confirmed for 962085.
 
+Seeds 970001 to 971000 then had one repeat in each range. In 970738 of `continuity`, a late primary restarted on its own flow, so it knew its lag behind its checkpoint and claimed a comparison. The viewers had played
+that run further from the early side of a split. A known lag now supports no such claim, and viewers derive it from the flow themselves. In 970495 of `copies`, the simulator gives a process that starts in a still
+picture the timestamp of that picture, which a real segmenter has never seen. That is left as it is.
+
 The two wrong sums of `copies` (950619 and 950863) have one cause. After a restart of all servers, a late primary begins a timeline, and viewers report its lag as skipped by the deadline. The early standby
 then takes over, and its flow gives true bounds below that sum. The reports were due before that evidence. Widening the bounds to include the sum would satisfy the checker and tell the user less,
 so the skips now have `is_estimate` instead, and the checker still counts both seeds.

@@ -184,10 +184,12 @@ class Planner {
 
   // It begins with the first input that is not concurrent with the predecessor's stream.
   [[nodiscard]] std::optional<Succession> plan_new_timeline() const {
+    // A known lag is that behind the predecessor, and a viewer may have played more of its run from an earlier copy.
+    const bool relies_on_lag = record_.known_lag && commit_.flags.has_irregular_timestamps;
     // The wall clocks agree well enough for the search to have compared the bytes.
-    const bool is_compared = !is_dated() && !uses_timestamps_ && !context_.config.file && !may_hide_late_copy() &&
-                             abs(measure_interval(buffer_.get_segments().front())) <= kMaxCopyLag &&
-                             !(buffer_.has_ended() && is_behind());
+    const bool is_compared =
+        !relies_on_lag && !is_dated() && !uses_timestamps_ && !context_.config.file && !may_hide_late_copy() &&
+        abs(measure_interval(buffer_.get_segments().front())) <= kMaxCopyLag && !(buffer_.has_ended() && is_behind());
     for (const InputSegment& segment : buffer_.get_segments()) {
       const Duration max_overlap = segment.offset == 0 && !buffer_.has_ended() ? kMaxStartOverlap : 0s;
       const bool is_later =

@@ -291,6 +291,40 @@ TEST(ContinuitySeedTest, EarlyCopyThatBeginsAfterAnUnseenEncoderRestartHasTrueBo
     faults = [{at_s = 0.58, duration_s = 12.3, action = "kill", target = "publisher"}])");
 }
 
+// The late primary's checkpoint is its own commit, and the viewer has played the early standby's side of the split.
+TEST(ContinuitySeedTest, RestartOnOneFlowRepeatsNothingOfTheOtherSideOfASplit) {
+  constexpr std::string_view kText = R"(
+    seed = 970738
+    duration_s = 29
+    stream = {bitrate_kbps = 300, size_variation = 0, keyframe_interval_s = 1}
+    encoder = [
+      {action = "loop", at_s = 0, duration_s = 18, period_s = 0.2},
+      {action = "stall", at_s = 5.91, duration_s = 0.71},
+    ]
+    seeders = [
+      {name = "east_edge", site = "east", count = 3, upload_cap_mbps = 50, rtt_ms = [0, 20]},
+      {name = "west_edge", site = "west", count = 3, upload_cap_mbps = 50, rtt_ms = [0, 20]},
+    ]
+    viewers = [{name = "home", count = 3, loss_percent = [0, 3], rtt_ms = [20, 150]}]
+    faults = [
+      {at_s = 11.03, duration_s = 13.14, action = "split", target = "west"},
+      {at_s = 12.98, duration_s = 1.7, action = "kill", target = "east_edge", count = "all"},
+      {at_s = 12.98, duration_s = 1.7, action = "kill", target = "west_edge", count = "all"},
+      {at_s = 24.92, duration_s = 3.09, action = "kill", target = "east", count = "all"},
+      {at_s = 24.92, duration_s = 3.09, action = "kill", target = "west", count = "all"},
+    ]
+    [publisher]
+    site = "east"
+    input_queue_s = 0
+    keeps_state = true
+    standby = true
+    standby_site = "west"
+    standby_offset_ms = -10953
+    feed_transport = "rtp"
+  )";
+  expect_true_reports(kText);
+}
+
 TEST(ContinuitySeedTest, LateRtpCopyOfAStillPictureContinuesACheckpointExactly) {
   const Report report = simulate_scenario(R"(
     seed = 950390
