@@ -16,6 +16,9 @@ import { PresentationClock } from './presentation_clock.js';
 import { RateController } from './rate_controller.js';
 
 const CONTROL_INTERVAL_MS = 40;
+// While nothing is due within STEADY_HORIZON. Each wake-up costs more CPU time than the work that it does.
+const STEADY_INTERVAL_MS = 160;
+const STEADY_HORIZON = 0.5;
 // A live player that is further behind seeks. A fan's seek to within this of the live position returns to it.
 const MAX_LATENESS = 1.5;
 // A seek aims this far beyond the live position, which advances meanwhile.
@@ -48,7 +51,8 @@ export class LivePlayer {
   #handleCue;
   #handleStall;
   #listeners = new ListenerSet();
-  #intervalId;
+  /** @type {number | undefined} */
+  #timer;
   #timeline = new MediaTimeline();
   #clock = new PresentationClock();
   #audioSelector = new AudioSelector(this.#timeline);
@@ -96,12 +100,12 @@ export class LivePlayer {
     this.#listeners.addListener(video, 'seeking', () => this.#followSeek());
     // A hidden tab's timers are late.
     for (const type of ['loadedmetadata', 'seeked', 'play', 'waiting']) this.#listeners.addListener(video, type, () => this.#controlPlayback());
-    this.#intervalId = setInterval(() => this.#controlPlayback(), CONTROL_INTERVAL_MS);
+    this.#runControlLoop();
   }
 
   /** @param {boolean} keepsPicture For the next player of the element. */
   destroy(keepsPicture = false) {
-    clearInterval(this.#intervalId);
+    clearTimeout(this.#timer);
     this.#listeners.removeListeners();
     this.#destroyWriter();
     this.captionTracks.removeCaptions(Infinity);
@@ -131,13 +135,13 @@ export class LivePlayer {
 
   // From the publisher's input to the screen. Without presentation times, it rests on the device's clock or is unknown.
   get delay() {
-    if (this.#clock.delay) return this.#clock.delay + this.#livePosition - this.#position;
+    if (this.#clock.delay) return this.#clock.delay + this.#livePosition - this.#shownPosition;
     const delay = (Date.now() - this.programTimeMs) / 1000;
-    return delay > this.#timeline.end - this.#position && delay < MAX_PLAUSIBLE_DELAY ? delay : null;
+    return delay > this.#timeline.end - this.#shownPosition && delay < MAX_PLAUSIBLE_DELAY ? delay : null;
   }
 
   get timeBehindLive() {
-    return Math.max(0, Math.min(this.#livePosition, this.#timeline.end) - this.#position);
+    return Math.max(0, Math.min(this.#livePosition, this.#timeline.end) - this.#shownPosition);
   }
 
   // How far behind the live position a replay can start.
@@ -151,7 +155,7 @@ export class LivePlayer {
   }
 
   get programTimeMs() {
-    return this.#timeline.findProgramTimeMs(this.#position);
+    return this.#timeline.findProgramTimeMs(this.#shownPosition);
   }
 
   get audioTracks() {
@@ -208,6 +212,11 @@ export class LivePlayer {
       if (followsEnd && this.#video.ended) this.#destroyWriter();
     }
     this.#controlPlayback();
+  }
+
+  // `#position` is as old as the latest control step.
+  get #shownPosition() {
+    return this.#writer && !this.#video.seeking ? this.#writer.position : this.#position;
   }
 
   get #livePosition() {
@@ -317,6 +326,20 @@ export class LivePlayer {
     this.#stallTime = Infinity;
     this.#writer.destroy();
     this.#writer = null;
+  }
+
+  #runControlLoop() {
+    // First, since a listener for cues may destroy this player.
+    this.#timer = setTimeout(() => this.#runControlLoop(), this.#isSteady ? STEADY_INTERVAL_MS : CONTROL_INTERVAL_MS);
+    this.#controlPlayback();
+  }
+
+  // Whether the element advances at the live position, and has its media until after the next call.
+  get #isSteady() {
+    const { cues } = this.#timeline;
+    const horizon = this.#position + STEADY_HORIZON;
+    return this.#rateController.isSettled && this.#writer?.hasWrittenUntil(horizon) &&
+      findLaterIndex(cues, horizon) === findLaterIndex(cues, this.#position);
   }
 
   #controlPlayback() {

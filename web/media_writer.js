@@ -83,6 +83,11 @@ export class MediaWriter {
     return this.#videoReader?.hasOmittedLeadIn ?? false;
   }
 
+  /** @param {number} time */
+  hasWrittenUntil(time) {
+    return (this.#videoReader?.time ?? Infinity) > time && (this.#audioReader?.time ?? Infinity) > time;
+  }
+
   destroy() {
     this.#source.onsourceopen = null;
     for (const buffer of Object.values(this.#buffers)) buffer.destroy();

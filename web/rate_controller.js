@@ -23,6 +23,12 @@ export class RateController {
   #adjustment = 0;
   rate = 1;
 
+  // Whether no correction is recent, or about to begin.
+  get isSettled() {
+    return this.#adjustment === 0 && this.#settledCount > RELAPSE_SAMPLE_COUNT && this.#errors.length >= SAMPLE_COUNT - 1 &&
+      this.#errors.every((error) => Math.abs(error) <= this.#tolerance);
+  }
+
   // Call while the element does not advance.
   resetErrors() {
     this.#errors = [];

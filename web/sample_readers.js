@@ -31,6 +31,11 @@ export class VideoReader {
     return (this.#frame.next ?? this.#frame).format;
   }
 
+  // Up to where it has read.
+  get time() {
+    return this.#previous?.decode_time ?? -Infinity;
+  }
+
   get isAtEnd() {
     return !this.#frame.next;
   }

@@ -1,5 +1,5 @@
 import { renderFullscreenMessage } from './fullscreen_message.js';
-import { PlayerControls, setText } from './player_controls.js';
+import { PlayerControls, setAttribute, setText } from './player_controls.js';
 import { StreamMenu } from './stream_menu.js';
 import { makeTimeoutSignal } from './timeout_signal.js';
 
@@ -11,7 +11,7 @@ const video = document.querySelector('video');
 /** @param {PlaybackDescription} status */
 function renderStatus({ label, message, notice }) {
   for (const [id, text] of Object.entries({ state: label, message, notice })) setText(document.getElementById(id), text);
-  document.getElementById('state').dataset.state = label;
+  setAttribute(document.getElementById('state'), 'data-state', label);
   renderFullscreenMessage(video, { label, message });
 }
 

@@ -20,11 +20,12 @@ export function setText(element, text) {
 }
 
 /**
+ * An assignment makes the browser render a frame, even if the value is the same.
  * @param {HTMLElement} element
  * @param {string} name
  * @param {unknown} value
  */
-function setAttribute(element, name, value) {
+export function setAttribute(element, name, value) {
   if (element.getAttribute(name) !== `${value}`) element.setAttribute(name, `${value}`);
 }
 
@@ -102,7 +103,11 @@ export class PlayerControls {
     getElement('live').classList.toggle('prominent', isBehind);
 
     const slider = getElement('position');
-    if (!this.#isDragging) Object.assign(slider, { min: -Number(slider.step) * Math.floor(replayDuration / Number(slider.step)), value: -this.#timeBehindLive });
+    const step = Number(slider.step);
+    if (!this.#isDragging) {
+      setAttribute(slider, 'min', -step * Math.floor(replayDuration / step));
+      if (Math.abs(slider.valueAsNumber + this.#timeBehindLive) >= step / 2) slider.valueAsNumber = -this.#timeBehindLive;
+    }
     const shownDuration = this.#isDragging ? -slider.valueAsNumber : Math.round(this.#timeBehindLive);
     const liveText = label === 'Live' && delay !== null ? `Delay ${delay.toFixed(0)} s` : '';
     const text = shownDuration > 0 ? `${shownDuration} s behind` : liveText;

@@ -43,6 +43,8 @@ export class SessionPool {
   /** @type {Map<string, Session>} */
   #sessions = new Map();
   #deferralTimes = new Map(); // By address without a session, of the viewer's latest datagram.
+  /** @type {number | undefined} */
+  #retryTimer; // It runs only while there are such addresses.
   #limiter = new HandshakeLimiter(!IS_FIREFOX);
   #spacedSendTime = -Infinity;
   #unansweredTime = Infinity; // Of the first datagram sent since the last one received. Each session has one too.
@@ -54,7 +56,6 @@ export class SessionPool {
   constructor(certificates, handlers) {
     this.certificates = certificates;
     this.#handlers = handlers;
-    setInterval(() => this.#openDeferredSessions(performance.now()), DEFERRED_RETRY_INTERVAL_MS);
   }
 
   hasCertificate() {
@@ -69,6 +70,7 @@ export class SessionPool {
     if (this.#sessions.get(address)?.writer) this.#closeSession(address);
     if (this.#sessions.has(address)) return;
     this.#deferralTimes.set(address, performance.now());
+    this.#retryTimer ??= setInterval(() => this.#openDeferredSessions(performance.now()), DEFERRED_RETRY_INTERVAL_MS);
     this.#startHandshake(performance.now(), address);
   }
 
@@ -119,6 +121,9 @@ export class SessionPool {
       if (now - time > MAX_DEFERRED_AGE_MS) this.#deferralTimes.delete(address);
       else if (this.#countAnsweringSessions(now) === 0) this.#startHandshake(now, address);
     }
+    if (this.#deferralTimes.size > 0) return;
+    clearInterval(this.#retryTimer);
+    this.#retryTimer = undefined;
   }
 
   /**

@@ -2,7 +2,8 @@
 
 Usage: /usr/bin/python3 tests/e2e/measure_page_cpu.py [DURATION_S [OTHER_SITE_DIRECTORY...]]
 
-The stream has 4 Mbit/s at 320x180, so that decoding hides little. All browsers run at the same time.
+The stream has 4 Mbit/s at 320x180, so that decoding hides little. All browsers run at the same time, and show
+a picture of the same size.
 """
 import collections
 import contextlib
@@ -20,7 +21,8 @@ from test_cdn_origin import read_hls_js
 
 SETTLING_DURATION_S = 20
 HLS_PAGE = """<!doctype html><link rel="stylesheet" href="style.css"><link rel="stylesheet" href="page.css">
-<main id="screen"><video muted autoplay controls></video></main><script src="hls.light.min.js"></script><script>
+<main id="player"><div id="screen"><video muted autoplay></video></div></main>
+<script src="hls.light.min.js"></script><script>
   const hls = new Hls();
   hls.loadSource('stream.m3u8');
   hls.attachMedia(document.querySelector('video'));
