@@ -32,8 +32,8 @@ export class MediaWriter {
   #audioReader = null;
   /** @type {number | null} */
   #pendingPosition = null; // The element gets it once its buffers have no other media.
-  // In WebKit the element seeks after the first append, since WebKitGTK can deadlock otherwise. But it would then show a
-  // lead-in, and Chromium would play from the keyframe until the seek.
+  // WebKitGTK can deadlock at a seek before the first append. Chromium would play from the keyframe until a later seek.
+  #seeksAfterAppend = Boolean(window.ManagedMediaSource);
   #hasLeadIn = false;
   #hasAppended = false; // Since the latest seek.
   #isClearing = false;
@@ -128,7 +128,7 @@ export class MediaWriter {
     const endTime = isPaused ? 0 : Math.floor(position) + WRITE_DURATION;
     const requiredAudioTime = isWaiting || this.audioTime < position + MIN_AUDIO_DURATION ? position + FILLED_AUDIO_DURATION : 0;
     this.#applyPendingPosition();
-    const videoEndTime = this.#pendingPosition !== null && this.#hasLeadIn ? -Infinity : endTime;
+    const videoEndTime = this.#pendingPosition !== null && this.#hasLeadIn && !this.#seeksAfterAppend ? -Infinity : endTime;
     const samples = { video: this.#videoReader?.readSamples(videoEndTime), audio: this.#audioReader?.readSamples(endTime, requiredAudioTime) };
     if (this.#appendSamples(samples)) this.#maintainBuffers();
   }
@@ -166,7 +166,7 @@ export class MediaWriter {
     const timeline = this.#timeline;
     if (this.#source.readyState === 'open') this.#source.setLiveSeekableRange(timeline.start, Math.max(timeline.start, timeline.end, this.position));
     const canSeek = this.#video.readyState >= HTMLMediaElement.HAVE_METADATA &&
-      (this.#hasLeadIn || !window.ManagedMediaSource || (this.#isIdle && this.#hasAppended));
+      (!this.#seeksAfterAppend || (this.#isIdle && this.#hasAppended));
     if (this.#pendingPosition !== null && canSeek) {
       this.#video.currentTime = this.requestedPosition = this.#pendingPosition;
       this.requestTime = performance.now() / 1000;

@@ -87,16 +87,28 @@ std::uint32_t get_mp3_sample_rate(ByteView header) {
   return kMpeg1Rates.at(header[2] >> 2 & 3) >> kShifts.at(header[1] >> 3 & 3);
 }
 
+int get_mpeg_layer(ByteView header) { return 4 - (header[1] >> 1 & 3); }
+
+// It follows the other layers too, since a search of their frames would find false headers.
 std::size_t read_mp3_size(ByteView data) {
-  constexpr std::array<unsigned, 16> kMpeg1Kbps{0, 32, 40, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320};
-  constexpr std::array<unsigned, 16> kMpeg2Kbps{0, 8, 16, 24, 32, 40, 48, 56, 64, 80, 96, 112, 128, 144, 160};
+  using Rates = std::array<std::array<unsigned, 16>, 3>;  // By the layer and the bitrate index.
+  constexpr Rates kMpeg1Kbps{{{0, 32, 64, 96, 128, 160, 192, 224, 256, 288, 320, 352, 384, 416, 448},
+                              {0, 32, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384},
+                              {0, 32, 40, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320}}};
+  constexpr Rates kMpeg2Kbps{{{0, 32, 48, 56, 64, 80, 96, 112, 128, 144, 160, 176, 192, 224, 256},
+                              {0, 8, 16, 24, 32, 40, 48, 56, 64, 80, 96, 112, 128, 144, 160},
+                              {0, 8, 16, 24, 32, 40, 48, 56, 64, 80, 96, 112, 128, 144, 160}}};
   const std::uint32_t sample_rate = get_mp3_sample_rate(data);
-  if (data[0] != 0xFF || (data[1] & 0xE6) != 0xE2 || sample_rate == 0) return 0;
-  const unsigned kbps = (is_mpeg1(data) ? kMpeg1Kbps : kMpeg2Kbps).at(data[2] >> 4);
-  return (is_mpeg1(data) ? 144'000 : 72'000) * kbps / sample_rate + (data[2] >> 1 & 1);
+  const int layer = get_mpeg_layer(data);
+  if (data[0] != 0xFF || data[1] < 0xE0 || layer > 3 || sample_rate == 0) return 0;
+  const unsigned kbps = (is_mpeg1(data) ? kMpeg1Kbps : kMpeg2Kbps).at(layer - 1).at(data[2] >> 4);
+  const unsigned padding_count = data[2] >> 1 & 1;
+  if (layer == 1) return std::size_t{4} * (12'000 * kbps / sample_rate + padding_count);
+  return (is_mpeg1(data) || layer == 2 ? 144'000 : 72'000) * kbps / sample_rate + padding_count;
 }
 
 std::optional<AudioUnit> read_mp3_unit(ByteView unit, TrackFormat& format) {
+  if (get_mpeg_layer(unit) != 3) return std::nullopt;
   format = {.codec = "mp3",
             .sample_rate = get_mp3_sample_rate(unit),
             .channel_count = mpga_get_mode(unit.data()) == MPGA_MODE_MONO ? 1U : 2U};

@@ -221,6 +221,13 @@ TEST(DemuxerTest, AudioThatNoBrowserDecodesHasNoFramesAndLeavesTheVideoWhole) {
   }
 }
 
+TEST(DemuxerTest, NoBytesOfLayerTwoPassForMp3) {
+  for (const char* options : {"-b:a 384k", "-ar 24000 -b:a 160k"}) {
+    const Bytes media = run_ffmpeg(fmt::format("-f lavfi -i sine=duration=120 -c:a mp2 {} -f mpegts", options));
+    EXPECT_EQ(demux_stream(media).audio.size(), 0U) << options;
+  }
+}
+
 class DemuxerEntryTest : public testing::TestWithParam<const char*> {};
 
 // With a period of 16 frames, the frame number of each recovery point is 0.
