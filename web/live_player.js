@@ -359,7 +359,7 @@ export class LivePlayer {
     if (this.#video.seeking) return;
     this.#position = this.#writer.position;
     if (this.#video.paused || this.#writer.isSeeking || this.#position <= previousPosition + 0.002) return;
-    const waitDuration = readClock() - this.#progressTime;
+    const waitDuration = readClock() - this.#progressTime - (this.#position - previousPosition) / this.#video.playbackRate;
     const isAtBreak = Math.abs(this.#position - this.#timeline.breakTime) < MAX_LATENESS;
     if (waitDuration > MIN_STALL_DURATION && !this.#isWaitExpected && !isAtBreak) this.#handleStall(waitDuration);
     this.#isWaitExpected = false;
