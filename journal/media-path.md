@@ -92,3 +92,18 @@ The first three were reasoned, not built.
 The new path had dropped AV1, which no document named. A clip that follows "Carriage of AV1 in MPEG-2 TS" did play in 0.3.0 (133 frames in Chromium), so it was
 restored. The sample is the temporal unit, and the existing splitter finds it if the shown frame counts as the first slice and hidden frames as its prefix.
 The parser reads the sequence header, and needs no AV1 descriptor.
+
+## Open GOPs in Firefox and WebKitGTK
+
+A first trial there, with a replay and a return, found two faults.
+
+| observation | cause | change |
+| --- | --- | --- |
+| WebKitGTK hung for 8 s or more at a seek, in 2 of 2 runs. | A lead-in made the element seek before the append. | In WebKit it always seeks after the append. 2 of 2 runs then played, though the return took up to 2 s. Whether WebKit shows a lead-in was not checked. |
+| Both browsers reloaded the element about 20 s into the clip. | The clip had ffmpeg's default audio, Layer II. The parser searched it for MP3 headers, and found 12 false frames in 120 s. | It follows the frames of all three layers, and outputs only the third. |
+
+## Endless seeks after a stream's end
+
+A test of the next stream over HLS failed in 2 of 12 runs, and had failed now and then before. After `play()` at the end, the page sought to its timeline's end. The audio that it wrote again
+ended up to 10 ms earlier, so the element sought to its new duration. The page took that for a fan's seek and started again, 3,000 times a second, and stayed paused when the next stream came.
+It now compares a seek with its own request limited to the duration. The test's keyframe interval of 22 is one of two among six that provoked the loop.

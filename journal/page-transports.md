@@ -53,3 +53,30 @@ A second run checked the timers only when a datagram moves the next timeout, and
 these took the worker from 4.3 to 3.8, but the total stayed at 17.4, against 12.0 for hls.js. **The gap is not closed.** WebSocket has
 few messages and its worker still takes 3.4, so the next suspects are verification and decryption in WebAssembly. The browser's own
 asynchronous AES was not tried.
+
+### A profile
+
+The earlier comparison favored the page: hls.js had a larger picture, which cost it 2 points in the software compositor. With equal sizes and the new media path, the gap was 7 points.
+`perf record -g` with V8's `--perf-basic-prof` divided the worker's 5.0 into 1.7 for the browser's own tasks, 0.6 for SHA-256, 0.7 for AES, 0.5 for reading datagrams and 0.2 for
+signatures. So verification and decryption, the suspects, were under a third. A wake-up cost about 0.2 ms, whatever it did.
+
+| step, in percent of a core | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| Before | 21.5 | 19.7 | 18.2 |
+| The controls assign only changed values, and the timer for deferred handshakes runs only while there are any | 19.5 | 17.8 | 16.4 |
+| The player's control step is 160 ms instead of 40 ms while nothing is due | 18.9 | 17.7 | 15.9 |
+| hls.js | 14.2 | 13.0 | 11.8 |
+
+By the threads' times, the controls gave about 1.5 of the first step and the timer 0.3. The longer step made a test report a false stall of 290 ms, since a stall was the time between
+two steps with progress. It is now that time less the progress.
+
+Two changes were timed in Node and not kept. A counter mode that combines words instead of bytes took AES from 124 to 168 MB/s, which is 0.1 points for cipher code of our own. Without
+Mbed TLS's erasure of its stack, AES reached 138 MB/s and SHA-256 177 instead of 168. **A gap of 4 to 5 points remains:** 3.5 in the worker and 1 in the browser's network thread.
+
+## A firewall
+
+`measure_blocked_udp.py` replaced `measure_first_picture.py`, and drops the packets with nftables instead of in the relay. Without UDP, motion came 190 ms later in Chromium and 176 ms
+later in Firefox. The loss and the return of UDP cost no segment.
+
+After an outage of 24 s on a link with 10% loss and 300 ms, Chromium played again after 1.5, 1.6 and 2.4 s with WebSocket URLs, and after 3.5, 3.7 and 3.7 s without. `watch` had taken up to 2.3 s.
+The guess above, that a WebSocket would not help there, was wrong for this link, whose TCP has no loss.

@@ -47,3 +47,15 @@ Wrong guess: that audio which starts after the video's keyframe caused the last 
 
 `@svta/cml-608` decodes CEA-608. It guesses each NAL unit's codec from its first bytes, and by its source would take some H.264 slices for H.266 messages, so it gets only SEI units.
 The page has its own controls, because a browser's own cannot show the delay, the commentary or the matches in full screen.
+
+## Where a start's time goes
+
+Marks in the page and the worker gave these medians in three runs of 6 to 8 visits, in ms after the navigation.
+
+| page's script | viewer starts | first session | first answer | 10th media packet | first segment | motion |
+| --- | --- | --- | --- | --- | --- | --- |
+| 107 | 157 | 230 | 264 | 385 | 701 | 792 |
+| 117 | 188 | 264 | 300 | 432 | 749 | 835 |
+| 113 | 184 | 260 | 296 | 424 | 762 | 883 |
+
+About 550 ms are the viewer's handshakes and first download. Opening the MediaSource early was not built: it takes 7 to 11 ms. All files arrive within two round trips and 70 ms.

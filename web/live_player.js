@@ -251,8 +251,9 @@ export class LivePlayer {
 
   // Follows a seek by the browser's own controls or by the embedding page.
   #followSeek() {
-    const { currentTime } = this.#video;
-    if (this.#writer && Math.abs(currentTime - this.#writer.requestedPosition) > 0.001) {
+    // An element seeks by itself if its media ends before the requested position.
+    const { currentTime, duration } = this.#video;
+    if (this.#writer && Math.abs(currentTime - Math.min(this.#writer.requestedPosition, duration || Infinity)) > 0.001) {
       this.#failure.count = 0;
       // A call of play() after the end seeks to the start, which nobody has asked to see again.
       const isRewind = this.#timeline.hasEnded && this.#position > this.#timeline.end - 0.1 && currentTime <= this.#timeline.start;

@@ -25,6 +25,9 @@ still picture of 32 s, and decoded with ffmpeg. Each harms the players that were
 | omit the pictures before the keyframe | loses 50 frames | the same frames |
 | repeat the last group of pictures | gets 75 frames twice | all frames |
 
+RFC 8216, Section 3, allows for such a media segment: a player may discard the frames before the first IDR picture. The fan's page does, since its demultiplexer
+starts at a keyframe. A playlist for each player would need state that a CDN cannot share, and would omit only pictures that these players discard anyway.
+
 **Tests.** `StreamHubTest.PlayerThatConnectsDuringAStillPictureGetsVideoFromAKeyframe`,
 `HlsPlayerStartsAtTheKeyframeBeforeAStillPicture`, `KnownIssueHlsPlayerThatStartsLateInAStillPictureGetsPicturesWithoutReferences`,
 `KeyframeGateTest`, `InputFaultTest.CutsByAudioOnlyWhileTheVideoHasStopped`.

@@ -195,6 +195,22 @@ def test_hls_fallback_follows_pauses_stalls_and_the_next_stream(site, long_sampl
     assert browser.read_video_property("played.length") == 0
 
 
+def test_seek_to_the_end_of_a_finished_stream_completes(site, browser):
+    # The audio that is written from the last keyframe ends a few milliseconds before the page's timeline.
+    subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72:duration=1.2", "-f", "lavfi", "-i",
+                    "sine=duration=1.3", "-c:v", "libx264", "-g", "22", "-c:a", "aac", site.directory / "0.ts"],
+                   check=True)
+    playlist = PLAYLIST_HEADER + "#EXTINF:1.3,\n0.ts\n"
+    play_fixed_playlist(site, browser, playlist)
+    replace_playlist(site, playlist + "#EXT-X-ENDLIST\n")
+    wait_until(lambda: browser.read_video_property("ended"), "the end of playback")
+    assert browser.execute_async_script(f"""let seekCount = 0;
+        addEventListener('seeking', () => ++seekCount, true);
+        {PLAY_SCRIPT}
+        setTimeout(() => arguments[0](seekCount), 1000);""") < 5
+    assert browser.read_video_property("ended")
+
+
 def test_hls_fallback_plays_no_old_media_when_its_tab_is_shown(site, long_sample_path, browser):
     encoder = start_hls_stream(site, long_sample_path, 0)
     open_hls_fallback(site, browser)
