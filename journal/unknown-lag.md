@@ -160,7 +160,17 @@ Seeds 970001 to 971000 then had one repeat in each range. In 970738 of `continui
 that run further from the early side of a split. A known lag now supports no such claim, and viewers derive it from the flow themselves. In 970495 of `copies`, the simulator gives a process that starts in a still
 picture the timestamp of that picture, which a real segmenter has never seen. That is left as it is.
 
-The two wrong sums of `copies` (950619 and 950863) have one cause. After a restart of all servers, a late primary begins a timeline, and viewers report its lag as skipped by the deadline. The early standby
+The last run is of fresh seeds 980001 to 981000, at b3d125bf's publisher. It counts scenarios.
+
+| ranges | repeats | unreported losses | false bounds | wrong sums | wide bounds | needless gaps | ambiguous | `recovery` | `live_edge` | `deadline` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `continuity` | 0 | 0 | 0 | 0 | 0 | 1 | 12, all over 12 s late | 35 | 5 | 8 |
+| `copies` | 1 | 0 | 1 | 2 | 1 | 1 | 0 | 69 | 26 | 13 |
+
+The repeat and the false bound are both in 980743, a backlog of filler that a pause cut off. The checker places it 4 s late, and so finds 4 s too many missing before it and 4 s repeated after it. By the feeds'
+delays, the stream has 0 to 12 s, a reported gap of 2 s, and then everything from 14 s on. The two wrong sums were not traced.
+
+The two wrong sums of seeds 950001 to 951000 of `copies` (950619 and 950863) have one cause. After a restart of all servers, a late primary begins a timeline, and viewers report its lag as skipped by the deadline. The early standby
 then takes over, and its flow gives true bounds below that sum. The reports were due before that evidence. Widening the bounds to include the sum would satisfy the checker and tell the user less,
 so the skips now have `is_estimate` instead, and the checker still counts both seeds.
 

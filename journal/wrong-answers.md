@@ -7,8 +7,8 @@ A model that wrote none of the fixes checked that each test below exists and cov
 | --- | --- | --- | --- |
 | Fixed | The answer is right. | 26 | 11 |
 | Reported | The loss remains, and an event states it with true bounds. | 12 | 0 |
-| Ambiguous | Two histories give the same observations and need different answers. "Argued" means that no test compares the two. | 17 | 0 |
-| Open | Some case is still wrong without such a proof, even if the recorded case is fixed. | 2 | 0 |
+| Ambiguous | Two histories give the same observations and need different answers. "Argued" means that no test compares the two. | 16 | 0 |
+| Open | Some case is still wrong without such a proof, even if the recorded case is fixed. | 3 | 0 |
 
 A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms`. Tests whose names have `KnownIssue` are expected failures.
 [weakened-tests.md](weakened-tests.md#the-continuity-redesign) lists what the fixes made worse.
@@ -60,7 +60,7 @@ A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms
 | A42 | It plays a loss of a PID's first packets. | Ambiguous | `LossOfTheFirstPacketsOfAPidEqualsAnIntactStreamWithALaterStartOfIt` |
 | A43 | It plays swapped datagrams. | Ambiguous | `SwapOfDatagramsWithoutACommonPidEqualsAnIntactStreamWithAnotherInterleaving` |
 | A44 | It plays duplicated tables. | Ambiguous | `DuplicateOfTablesWithConstantCountersEqualsAnIntactStreamThatRepeatsThem` |
-| A45 | It reports a gap after playing the hole. | Ambiguous | Fixed for a PES packet within one segment: `GapCoversTheHoleOfABurstWithinAnInterleavedPesPacket`. Before a cut, the histories are equal beyond the deadline of a short delay: `LossOfEarlyAudioEqualsAnIntactStreamBeyondAShortDeadline`. For a subtitle, they are beyond any: `LossOfASubtitleEqualsAnIntactStreamUntilTheNextSubtitle` |
+| A45 | It reports a gap after playing the hole. | Open | Fixed for a PES packet within one segment: `GapCoversTheHoleOfABurstWithinAnInterleavedPesPacket`. Before a cut, the histories are equal beyond the deadline of a short delay: `LossOfEarlyAudioEqualsAnIntactStreamBeyondAShortDeadline`. For a subtitle, they are beyond any: `LossOfASubtitleEqualsAnIntactStreamUntilTheNextSubtitle` |
 | A46 | A stalled socket gets a partial segment at exit. | Reported | An `undelivered` event names the missing bytes. `NamesTheBytesThatAStalledSocketLacksAtExit` |
 | A47 | A suspended write ends after the deadline, and is reported as played in time. | Reported | `played` has the true time and `late_ms`. `test_viewer_that_is_suspended_during_a_write_plays_nothing_after_its_deadline` |
 | A48 | One of two identical reconnecting players misses media. | Reported | An `undelivered` event names each segment. `NamesTheSegmentsThatTheSlowerOfTwoIdenticalPlayersMisses` |
@@ -85,8 +85,9 @@ A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms
 | W10 | `watch` exits while an HLS player waits for the first playlist. | Fixed | `PlayerThatWaitsForTheFirstPlaylistIsNotIdle` |
 | W11 | The runbook's first command lacks `--key`. | Fixed | `test_first_command_of_the_runbook_writes_a_link` |
 
-## The two open rows
+## The three open rows
 
+- **A45.** The proof covers only delays of under 1.3 s. At the default of 4 s, a longer wait would put the gap before the hole: `KnownIssueGapFollowsTheHoleOfEarlyAudioBeforeACut`.
 - **A49.** The second viewer starts within the newest epoch, like any viewer. Starting in an earlier one was not built.
 - **A56.** Subtracting the system time of `nice` processes needs a scan of /proc on a serving thread, and still fails in a container. That was not built. The estimate is already limited by the
   thread's run queue delay, but that separates little. In one run on one core of Linux 7.3, a thread with 10% load waited for 0.7% of the time alone, for 4.0% beside bursts of system calls at `nice` 19, and for 5.4% beside

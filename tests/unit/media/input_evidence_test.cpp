@@ -995,6 +995,17 @@ TEST_F(UndetectableFaultTest, LossOfEarlyAudioEqualsAnIntactStreamUntilAfterTheC
   EXPECT_EQ(ingest_datagrams(datagrams).gaps.size(), 1);
 }
 
+// Expected failure: the evidence arrives 120 ms after the cut, so a longer wait would put the gap before the hole.
+TEST_F(ProvenLossTest, KnownIssueGapFollowsTheHoleOfEarlyAudioBeforeACut) {
+  audio_interval = 1h;
+  for (const int audio_time_ms : {560, 920, 1280, 1640, 2000, 2360, 2720, 2920, 3120, 3320}) {
+    encode_until(audio_time_ms * 1ms);
+    send_packets(builder.build_pes(builder.audio_pid, time + clock_offset, draw_bytes(300)));
+  }
+  encode_until(5s);
+  EXPECT_NONFATAL_FAILURE(expect_gap_for_lost_datagram(2920ms), "no later range");
+}
+
 // A viewer whose delay exceeds a segment by 300 ms needs the segment before any datagram tells the two apart.
 TEST_F(UndetectableFaultTest, LossOfEarlyAudioEqualsAnIntactStreamBeyondAShortDeadline) {
   audio_interval = 1h;
