@@ -168,7 +168,7 @@ The last run is of fresh seeds 980001 to 981000, at b3d125bf's publisher. It cou
 | `copies` | 1 | 0 | 1 | 2 | 1 | 1 | 0 | 69 | 26 | 13 |
 
 The repeat and the false bound are both in 980743, a backlog of filler that a pause cut off. The checker places it 4 s late, and so finds 4 s too many missing before it and 4 s repeated after it. By the feeds'
-delays, the stream has 0 to 12 s, a reported gap of 2 s, and then everything from 14 s on. The two wrong sums were not traced.
+delays, the stream has 0 to 12 s, a reported gap of 2 s, and then everything from 14 s on. One wrong sum (980380) is of the kind below. In the other (980786), a viewer changes to a late copy after an encoder restart and a partition, and reports 1 s for 3 s within true bounds. That is open.
 
 The two wrong sums of seeds 950001 to 951000 of `copies` (950619 and 950863) have one cause. After a restart of all servers, a late primary begins a timeline, and viewers report its lag as skipped by the deadline. The early standby
 then takes over, and its flow gives true bounds below that sum. The reports were due before that evidence. Widening the bounds to include the sum would satisfy the checker and tell the user less,
