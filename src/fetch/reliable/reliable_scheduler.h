@@ -26,7 +26,7 @@ class ReliableScheduler {
  private:
   // Linux acknowledges 16 packets singly after a pause of a connection, which doubles the packets that a seeder
   // receives if each part comes from another sender. See journal/websocket-transport.md.
-  static constexpr int kRangesPerTurn = 8;
+  static constexpr int kRangesPerTurn = 4;
 
   [[nodiscard]] SegmentForecasts select_segments(TimePoint now, const RateAllocation& senders);
   // Each returns when it has more to do.

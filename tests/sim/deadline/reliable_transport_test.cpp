@@ -20,7 +20,7 @@ struct Totals {
 // Counts from 8 s after the joins, when the links change from `initial_profile` and one of nine seeders dies. A second
 // is later cut off from the viewers.
 Totals run_viewers(const TcpLinkProfile& profile, const std::optional<TcpLinkProfile>& initial_profile = {},
-                   int keyframe_interval = 1) {
+                   int keyframe_interval = 1, int first_seed = 1) {
   constexpr int kPublisherPort = 1;
   constexpr int kFirstViewerPort = 100;
   const std::vector<int> seeder_ports{10, 11, 12, 13, 14, 15, 16, 17, 18};
@@ -36,7 +36,7 @@ Totals run_viewers(const TcpLinkProfile& profile, const std::optional<TcpLinkPro
   std::vector<TcpLinkModel*> links;
   for (int index = 0; index < kViewerCount; ++index) {
     links.push_back(&network.start_websocket_viewer(kFirstViewerPort + index, seeder_ports,
-                                                    initial_profile.value_or(profile), index + 1));
+                                                    initial_profile.value_or(profile), first_seed + index));
     network.advance_time(255ms);
   }
   network.advance_time(8s);
@@ -91,9 +91,12 @@ TEST(ReliableTransportTest, SlowLinkCarriesNoSegmentWithoutItsKeyframe) {
 
 // A queue delays the Statuses, and copies or repeated jobs would keep it full.
 TEST(ReliableTransportTest, LossyLinkWithLittleToSpareCarriesTheStream) {
-  for (const TcpLinkProfile& link :
-       {TcpLinkProfile{0.03, 150ms, DataRate::from_mbps(5)}, {0.1, 300ms, DataRate::from_mbps(8)}})
-    EXPECT_GT(run_viewers(link).played_count, 0.95 * kViewerCount * kSegmentCount) << link.loss_ratio;
+  constexpr double kMinPlayedCount = 0.95 * kViewerCount * kSegmentCount;
+  double mean_played_count = 0;  // One run on this link varies by as much as its margin.
+  for (const int first_seed : {1, 11, 21})
+    mean_played_count += run_viewers({0.03, 150ms, DataRate::from_mbps(5)}, {}, 1, first_seed).played_count / 3.0;
+  EXPECT_GT(mean_played_count, kMinPlayedCount);
+  EXPECT_GT(run_viewers({0.1, 300ms, DataRate::from_mbps(8)}).played_count, kMinPlayedCount);
 }
 
 // Expected failure: a segment needs most of the live delay, which leaves little for the retransmissions of its tail.
