@@ -70,6 +70,8 @@ all other seeders. `SessionRetention` now limits it to its senders and one spare
 With 560 browsers on seeders of 0.05 cores it gains less, 6.9 against 8.0: the simulator reads up to 1,024 datagrams before it sends, which takes such a seeder seconds. Dropping
 the backlog of loss-free browsers gained nothing, and neither did a timeout of 8.5 s. When four near seeders of 16 without `--site` died at once, 460 browsers skipped 0 and 2 segments with it, and 1 and 2 without.
 
+None of this was measured on real processes: two runs on a busy machine gave no result.
+
 `recovery` stays broken. Five handshakes take 4 s, the restarted seeders need about 1 s for the newest segments, and the first required segment is due 5 s after the failure.
 
 **Not finished.** The CPU estimate takes a browser's handshake for the cost of media, so a seeder sheds browsers that it has just admitted. Counting each opening as 450 kB more
