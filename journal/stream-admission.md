@@ -44,6 +44,10 @@ These runs alternate, with 3,000 viewers on four seeders that share two cores of
 One stream costs no more, so the earlier rise was probably the machine's load. With 50, the medians differ by -6% and the means by 13%. The method cannot resolve 10%: the viewers' 0.25 cores
 are the difference from an idle load of 0.7, which varied by up to 0.12 within a run, or 40 microseconds.
 
+An idle machine resolved it, and **the target of 10% is missed.** With 4,000 viewers, six pairs of runs at two commits gave 131 and 193, 154 and 208, 152 and 182,
+138 and 195, 140 and 166, and 126 and 178 microseconds: 19 to 47% more. The equal medians above were noise. The difference is about 0.05 cores for each seeder. If it is
+a cost for each watched stream, it falls to 10% at about 4,000 viewers on a seeder, which was not measured.
+
 A profile with only 800 viewers on three seeders shows what remains: the first copy of a part and its fresh pages, about 0.3 ms for each second of a watched stream.
 That is 55 microseconds a viewer there, and by calculation 4 for a thread with 4,000 viewers. Letting the kernel copy the bursts of streams with under five viewers would save
 about half of it in the first case and nothing in the second, so it was not built.

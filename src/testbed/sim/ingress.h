@@ -59,8 +59,8 @@ class Ingress {
 
  private:
   static constexpr std::uint32_t kNoSlot = UINT32_MAX;
-  // A free slot keeps the memory of a Request, but not that of a handshake message, which is rare and large.
-  static constexpr std::size_t kMaxRetainedMessageSize = 400;
+  // Holds the usual Status. A free slot keeps no larger buffer, which would cost each viewer 8 kB.
+  static constexpr std::size_t kInlineMessageSize = 96;
 
   // Holds a train until its last datagram is delivered or dropped.
   struct Slot {
@@ -68,8 +68,7 @@ class Ingress {
     PartPointer retained_part;  // Only if a delivery is later than kPartRetentionDuration.
     int reference_count = 0;
     std::uint32_t next_free_index = kNoSlot;
-    // May be longer than the message. The inline part holds the usual Status.
-    absl::InlinedVector<std::uint8_t, 96> message;
+    absl::InlinedVector<std::uint8_t, kInlineMessageSize> message;  // May be longer than the message.
 
     void retain_part() {
       if (!retained_part) retained_part = train.part->shared_from_this();
@@ -91,7 +90,7 @@ class Ingress {
     if (--slot.reference_count > 0) return;
     slot.retained_part.reset();
     slot.next_free_index = std::exchange(first_free_index_, index);
-    if (slot.train.message_size > kMaxRetainedMessageSize) slot.message.clear();
+    if (slot.train.message_size > kInlineMessageSize) slot.message.clear();
   }
 
   // What add_train uses comes first, to share a cache line.
