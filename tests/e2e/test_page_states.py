@@ -486,6 +486,20 @@ def test_hls_fallback_seeks_backward_in_open_gops(site, browser):
         assert not browser.execute_script("return errorMessages")
 
 
+def test_open_gops_are_appended_before_the_seek_with_managed_media_source(site, browser):
+    # WebKitGTK can hang at the other order, but not in every run.
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": """
+        window.ManagedMediaSource = MediaSource;
+        window.rangeCounts = [];
+        const { get, set } = Object.getOwnPropertyDescriptor(HTMLMediaElement.prototype, 'currentTime');
+        Object.defineProperty(HTMLMediaElement.prototype, 'currentTime', { get, set(position) {
+          rangeCounts.push(this.buffered.length);
+          set.call(this, position);
+        } });"""})
+    play_until_stall(site, browser, PLAYLIST_HEADER + "".join(write_open_gop_segments(site)[:3]))
+    assert set(browser.execute_script("return rangeCounts")) == {1}
+
+
 def test_hls_fallback_plays_an_open_gop_after_a_frame_without_stuffing(site, browser):
     entries = write_open_gop_segments(site)
     for number in range(len(entries)):
