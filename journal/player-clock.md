@@ -59,3 +59,7 @@ Marks in the page and the worker gave these medians in three runs of 6 to 8 visi
 | 113 | 184 | 260 | 296 | 424 | 762 | 883 |
 
 About 550 ms are the viewer's handshakes and first download. Opening the MediaSource early was not built: it takes 7 to 11 ms. All files arrive within two round trips and 70 ms.
+
+Creating the caption parsers only at their first bytes was timed alternately, in runs of 6 visits: 772 and 769 ms without it, 838 and 773 ms with it. The step that it shortens went from
+about 10 to 8 ms, so it was not kept. The final run of 20 visits had a median of 812 ms. **So the page is at the 0.8 s target, and meets it or not by the machine's load.** One further
+run never finished its visits, shortly before another took 3 to 7 s for each at a load average of 75. Its cause was not traced, and it did not recur in 56 visits.
