@@ -166,3 +166,19 @@ What to try before 1,000 machines, none of it tested:
    200 each is 1,600 viewers on 10 machines.
 
 All five runs used 15 core-hours, 12 of them for the 100 machines.
+
+## What the network charges for
+
+Question: is a machine's network CPU time that of its bytes, its datagrams, its wakeups or its peers? Only the real tunnel can answer it. A bare UDP loop on 24 machines,
+with test day's 105 MB/s in each direction, varies one of them at a time.
+
+Next question: which of four changes lowers the load and the skips of the slow machines? They are bursts that fit one datagram, aligned polls, longer polls, and seeders that
+advertise their machine's load. Three machines in ten were slow, so 40 are enough to compare them on the same machines.
+
+Next question: with those changes and links that absorb a late process, do 100 machines pass with 200 viewers each, and if not, with 120?
+
+Next question: do the copies of a request in one datagram end the slow machines' feedback, should seeders poll more often than viewers, and which audience passes on 100 machines?
+
+Next question: with stolen time counted twice, so that a contended machine sends less before its worst seconds, do 100 machines pass with 200 or 120 viewers each?
+
+Next question, before the one start of 1,000 machines: do the pings keep viewers from starting late above 256 machines, where links are set up on demand? 260 are the fewest that show it.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <climits>
 #include <string_view>
 
 namespace braidcast {
@@ -24,6 +25,8 @@ struct FetchPolicy {
   bool link_pacing = true;       // Give each burst its own period on the home link.
   bool sender_windows = true;    // Limit each sender's outstanding packets.
   bool fast_failover = true;     // Reassign when one burst is overdue, not at the nofeedback timeout.
+  // Lowers the burst size, for a driver whose bursts cost less if they fit its datagrams. See journal/density.md.
+  int max_burst_packet_count = INT_MAX;
 };
 
 // Parses a policy name, optionally followed by switches: "default", "tfrc", "default,early_fetch=off". Throws

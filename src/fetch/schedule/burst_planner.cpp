@@ -45,7 +45,8 @@ int BurstPlanner::get_max_packet_count() const {
   const LinkModel& link = state_.link;
   const DataRate rate =
       is_train() ? link.get_pacing_rate() * kTrainSizeFactor : std::min(link.get_link_rate(), link.get_expected_rate());
-  const double limit = is_train() ? kMaxBurstPacketCount : link.get_burst_size();
+  const double limit =
+      std::min(is_train() ? kMaxBurstPacketCount : link.get_burst_size(), state_.policy.max_burst_packet_count);
   return static_cast<int>(
       std::clamp<double>(rate * kMaxBurstDuration / kMaxIpPacketSize, BurstSizer::kMinBurstSize, limit));
 }

@@ -2,6 +2,8 @@
 
 #include <netinet/udp.h>
 
+#include <utility>
+
 #include "runtime/loop/clock.h"
 #include "runtime/udp/control_value.h"
 
@@ -10,6 +12,16 @@ namespace {
 
 // Fits any UDP message. The excess over a power of two spreads short messages over the cache sets.
 constexpr std::size_t kBufferSize = 65'536 + 320;
+
+// Removes and returns the first message of a jumbo datagram. Returns nothing if `datagram` is a single message.
+ByteView take_jumbo_message(ByteView& datagram) {
+  const bool has_prefix = datagram.size() > kJumboPrefixSize && datagram[0] == kJumboPrefixType;
+  if (!has_prefix && !has_message_type(datagram, MessageType::kMedia)) return {};
+  const std::size_t offset = has_prefix ? kJumboPrefixSize : 0;
+  const std::size_t size = has_prefix ? datagram[1] | datagram[2] << 8 : kPacketSize;
+  if (size == 0 || offset + size >= datagram.size()) return {};
+  return std::exchange(datagram, datagram.subspan(offset + size)).subspan(offset, size);
+}
 
 }  // namespace
 
@@ -66,9 +78,10 @@ void ReceiveBatch::split_message(mmsghdr& message, const Slot& slot, const UdpSo
   }
   for (std::size_t offset = 0; offset < payload.size(); offset += datagram_size) {
     ByteView rest = payload.subspan(offset, std::min(datagram_size, payload.size() - offset));
-    for (; socket.accepts_jumbo_datagrams() && rest.size() > kPacketSize && has_message_type(rest, MessageType::kMedia);
-         rest = rest.subspan(kPacketSize)) {
-      datagrams_.push_back({source, rest.first(kPacketSize), nullptr, arrival_time});
+    while (socket.accepts_jumbo_datagrams()) {
+      const ByteView first_message = take_jumbo_message(rest);
+      if (first_message.empty()) break;
+      datagrams_.push_back({source, first_message, nullptr, arrival_time});
     }
     datagrams_.push_back({source, rest, nullptr, arrival_time});
   }

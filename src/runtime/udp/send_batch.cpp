@@ -64,7 +64,7 @@ void SendBatch::add_burst(const UdpSocket& socket, const Burst& burst) {
     throw std::length_error("a burst exceeds kMaxBurstPacketCount, or its message exceeds a datagram");
   }
   const int datagram_count = packet_count + (burst.message.empty() ? 0 : 1);
-  if (datagram_count == 0 || (packet_count == 0 && append_copy(burst))) return;
+  if (datagram_count == 0 || (packet_count == 0 && (append_request(burst) || append_copy(burst)))) return;
   references_parts_ |= packet_count > 0;
 
   ZeroCopyArena* arena = socket.get_zero_copy_arena();
@@ -94,8 +94,28 @@ void SendBatch::add_burst(const UdpSocket& socket, const Burst& burst) {
   const int packets_per_datagram = socket.get_packets_per_datagram();
   add_message(socket, burst.destination, first_buffer_index,
               datagram_count > packets_per_datagram ? packets_per_datagram * kPacketSize : 0, arena != nullptr);
-  if (packet_count == 0 && arena == nullptr && buffers_.size() > first_buffer_index)
-    last_lone_message_ = ByteView(copied_messages_).last(burst.message.size());
+  if (packet_count == 0 && arena == nullptr && buffers_.size() > first_buffer_index) {
+    const bool may_become_jumbo = packets_per_datagram > 1 && has_message_type(burst.message, MessageType::kRequest);
+    last_request_size_ = may_become_jumbo ? burst.message.size() : 0;
+    if (!may_become_jumbo) last_lone_message_ = ByteView(copied_messages_).last(burst.message.size());
+  }
+}
+
+bool SendBatch::append_request(const Burst& burst) {
+  if (last_request_size_ == 0 || !has_message_type(burst.message, MessageType::kRequest) ||
+      to_endpoint(slots_[message_count_ - 1].destination) != burst.destination)
+    return false;
+  // The limit keeps `copied_messages_` within its reserved size.
+  const std::size_t size = buffers_.back().iov_len + kJumboPrefixSize + burst.message.size();
+  if (size > kMaxMessageSize) return false;
+  copied_messages_.insert(copied_messages_.end() - static_cast<std::ptrdiff_t>(last_request_size_),
+                          {kJumboPrefixType, static_cast<std::uint8_t>(last_request_size_),
+                           static_cast<std::uint8_t>(last_request_size_ >> 8)});
+  copied_messages_.insert(copied_messages_.end(), burst.message.begin(), burst.message.end());
+  referenced_copy_size_ = copied_messages_.size();
+  buffers_.back().iov_len = size;
+  last_request_size_ = burst.message.size();
+  return true;
 }
 
 bool SendBatch::append_copy(const Burst& burst) {
@@ -124,6 +144,7 @@ void SendBatch::add_datagrams(const UdpSocket& socket, const Endpoint& destinati
 void SendBatch::add_message(const UdpSocket& socket, const Endpoint& destination, std::size_t first_buffer_index,
                             std::size_t segment_size, bool is_zero_copy) {
   last_lone_message_ = {};
+  last_request_size_ = 0;
   Slot& slot = slots_[message_count_];
   slot.segment_size = static_cast<std::uint16_t>(segment_size);
   if (PacketRing* ring = socket.get_packet_ring()) {
@@ -196,6 +217,7 @@ int SendBatch::send_bursts(UdpSocket& socket) {
   buffers_.clear();
   copied_messages_.clear();
   last_lone_message_ = {};
+  last_request_size_ = 0;
   return refused_count;
 }
 

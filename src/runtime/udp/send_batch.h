@@ -46,6 +46,8 @@ class SendBatch {
 
   // Returns whether `burst` repeats the last message, and has been added to it.
   bool append_copy(const Burst& burst);
+  // Returns whether `burst` is a Request that has been added to the jumbo datagram of the last message.
+  bool append_request(const Burst& burst);
   // Adds the message that consists of `buffers_` from `first_buffer_index` on.
   void add_message(const UdpSocket& socket, const Endpoint& destination, std::size_t first_buffer_index,
                    std::size_t segment_size, bool is_zero_copy);
@@ -60,6 +62,8 @@ class SendBatch {
   std::vector<iovec> buffers_;
   Bytes copied_messages_;
   ByteView last_lone_message_;  // In `copied_messages_`. Empty unless the last message consists of its copies.
+  std::size_t last_request_size_ =
+      0;  // 0 unless the last message ends with a lone Request, as `copied_messages_` does.
   std::size_t referenced_copy_size_ = 0;  // The prefix of `copied_messages_` that `messages_` refer to.
 };
 

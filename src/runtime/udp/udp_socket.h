@@ -14,6 +14,10 @@ inline constexpr DataSize kClientBufferSize{1 << 20};
 // Holds 3 ms of a 20 Gbit/s seeder's output, or about 100 ms of its requests.
 inline constexpr DataSize kServerBufferSize{8 << 20};
 
+// In a jumbo datagram, each Request but the last follows this byte, which is no message type, and its size as a u16.
+inline constexpr std::uint8_t kJumboPrefixType = 0;
+inline constexpr std::size_t kJumboPrefixSize = 3;
+
 struct SocketConfig {
   // The default, [::]:0, is a free port for both IPv4 and IPv6, or for IPv4 on a kernel without IPv6.
   Endpoint local_endpoint;
@@ -27,8 +31,9 @@ struct SocketConfig {
   // It is off because it needs CAP_NET_RAW and bypasses the firewall. Turn it on where it measures faster and the
   // machine needs no output rules, NAT or IPsec. See journal/send-backends.md.
   std::string packet_ring_device;
-  // A jumbo datagram is several media packets and the message after them. It saves a software network most of its
-  // work, but only `lab` accepts it, because a real path would lose all of its packets at once. See journal/density.md.
+  // A jumbo datagram is several media packets and the message after them, or successive Requests to one server. It
+  // saves a software network most of its work, but only `lab` accepts it, because a real path would lose all of its
+  // packets at once. See journal/density.md.
   int packets_per_datagram = 1;
   bool accepts_jumbo_datagrams = false;
 };

@@ -1,6 +1,7 @@
 #include "testbed/lab/lab_plan.h"
 
 #include "common/error.h"
+#include "protocol/node.h"
 #include "runtime/loop/clock.h"
 #include "testbed/scenario/check_inputs.h"
 #include "testbed/scenario/trace_files.h"
@@ -15,6 +16,13 @@ Scenario parse_planned_scenario(const LabPlan& plan) {
 }
 
 }  // namespace
+
+int select_burst_packet_count(int packets_per_datagram) {
+  const int datagram_count = (kMaxBurstPacketCount + 1) / packets_per_datagram;
+  // Much shorter bursts would need more requests than they save datagrams.
+  const int packet_count = datagram_count * packets_per_datagram - 1;
+  return packet_count >= kMaxBurstPacketCount * 7 / 8 ? packet_count : kMaxBurstPacketCount;
+}
 
 LabLayout::LabLayout(LabPlan plan)
     : plan_(std::move(plan)),

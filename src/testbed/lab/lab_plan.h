@@ -21,10 +21,13 @@ struct LabPlan {
   Duration start_unix_time{};            // Of the stream.
   Duration clock_tolerance{};
   Duration poll_interval = 1ms;     // Of the workers' event loops.
-  int packets_per_datagram = 1;     // Of this host's servers. See SocketConfig.
+  int packets_per_datagram = 1;     // Of this host's sockets. See SocketConfig.
   bool hashes_all_packets = false;  // Viewers do not share a VerifiedPartCache.
   bool is_verbose = false;
 };
+
+// The burst size that, with its Status, fills a whole number of datagrams of `packets_per_datagram` packets.
+int select_burst_packet_count(int packets_per_datagram);
 
 // Deals the seeders and the viewers out to the hosts in turn, so that each host has a sample of every group.
 class LabLayout {

@@ -87,6 +87,44 @@ TEST(SendBatchTest, JumboDatagramsCarryTheSamePacketsInFewerDatagrams) {
   EXPECT_EQ(receive_bytes(receiver, 1).size(), 49 * kPacketSize + message.size());
 }
 
+// Returns each datagram that waits at `socket`.
+std::vector<Bytes> receive_payloads(const UdpSocket& socket) {
+  ReceiveBatch batch;
+  std::vector<Bytes> payloads;
+  pollfd request{.fd = socket.get_descriptor(), .events = POLLIN};
+  while (poll(&request, 1, 50) > 0) {
+    for (const Datagram& datagram : batch.receive_datagrams(socket))
+      payloads.emplace_back(datagram.payload.begin(), datagram.payload.end());
+  }
+  return payloads;
+}
+
+TEST(SendBatchTest, SuccessiveRequestsToOneServerShareAJumboDatagram) {
+  const UdpSocket receiver({.local_endpoint = kLoopback, .accepts_jumbo_datagrams = true});
+  const UdpSocket plain_receiver({kLoopback});
+  UdpSocket sender({.local_endpoint = kLoopback, .packets_per_datagram = 50});
+  std::vector<Bytes> messages;
+  for (const std::size_t size : {40, 40, 300, 1, 800, 100, 1232, 40})
+    messages.emplace_back(size, static_cast<std::uint8_t>(MessageType::kRequest));
+  messages.emplace_back(41, static_cast<std::uint8_t>(MessageType::kHello));
+  SendBatch batch;
+  for (const UdpSocket* socket : {&receiver, &plain_receiver}) {
+    for (const Bytes& message : messages) batch.add_burst(sender, {socket->get_local_endpoint(), {}, message});
+  }
+  ASSERT_EQ(batch.send_bursts(sender), 0);
+  EXPECT_EQ(receive_payloads(receiver), messages);
+  EXPECT_EQ(receive_payloads(plain_receiver).size(), 5);  // The first five fit kMaxMessageSize together.
+}
+
+TEST(ReceiveBatchTest, DoesNotSplitAJumboDatagramWithAnInvalidSize) {
+  const UdpSocket receiver({.local_endpoint = kLoopback, .accepts_jumbo_datagrams = true});
+  UdpSocket sender({kLoopback});
+  const std::vector<Bytes> payloads{{0}, {0, 1, 0}, {0, 0, 0, 5}, {0, 1, 0, 5}, {0, 255, 255, 5, 5}};
+  for (const Bytes& payload : payloads)
+    ASSERT_TRUE(send_segmented_message(sender, receiver.get_local_endpoint(), payload, payload.size()));
+  EXPECT_EQ(receive_payloads(receiver), payloads);
+}
+
 // As that of a seeder, with timestamps.
 UdpSocket open_sender(ZeroCopyMode mode) {
   return UdpSocket({.local_endpoint = kLoopback, .uses_timestamps = true, .zero_copy_mode = mode});
