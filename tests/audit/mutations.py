@@ -10,6 +10,7 @@ import output_mutations  # noqa: F401  It registers its mutations.
 from capture import MEDIA
 from checks import CHECKS
 from media import list_gaps, list_played_segments
+from media_checks import find_play_time
 from mutation_support import (EVENT_INDEX, MUTATIONS, get_browser, get_publication, get_viewer, register_mutation,
                               remove_plays, replace_play_by_report)
 from record import SOURCE_SIZE
@@ -140,8 +141,9 @@ def prolong_takeover(record):
 @register_mutation("stalls", "standby_takeover")
 def delay_output_after_takeover(record):
     viewer = get_viewer(record)
-    viewer.output_times = [(count, time + 0.3 * (time > record.takeovers[0].end))
-                           for count, time in viewer.output_times]
+    first, *others = list_played_segments(record, viewer)
+    played = next(played for played in others if played.event["time"] > record.takeovers[0].end)
+    played.event["time"] = find_play_time(record, viewer, first) + played.start_s - first.start_s + 0.3
 
 
 @register_mutation("integrity")

@@ -150,6 +150,13 @@ def ignore_switch(record):
     record.switches = [*record.switches, (get_switcher(record).name, record.stream_names[0])]
 
 
+@register_mutation("switches", "switches")
+def send_old_stream_after_switch(record):
+    viewer = get_switcher(record)
+    burst = next(datagram for datagram in record.datagrams if datagram.receiver == viewer.name and datagram.segment)
+    record.datagrams.append(burst._replace(time=viewer.get_events("switched")[0]["time"] + 3))
+
+
 @register_mutation("sites", "site_loss")
 def publish_within_one_site(record):
     for run in record.get_runs("seed"):

@@ -80,8 +80,11 @@ def check_switches(record):
             yield visit.start, None if delay_s <= max_delay_s else (
                 f"{viewer.name} played nothing of {visit.stream} for {delay_s:.2f} s after its switch")
             previous_id = compute_stream_id(previous.stream)
+            # A seeder that was paused at the switch still has requests for the old stream in its socket.
+            paused_names = {name for outage in record.unreachable if outage.start <= visit.start <= outage.end
+                            for name in outage.names}
             late_count = sum(datagram.receiver == viewer.name and datagram.stream_id == previous_id
-                             for datagram in record.datagrams
+                             and datagram.sender not in paused_names for datagram in record.datagrams
                              if datagram.segment and visit.start + DRAIN_TIME_S < datagram.time < end)
             if late_count:
                 yield visit.start, f"{viewer.name} got {late_count} bursts of {previous.stream} after its switch"
