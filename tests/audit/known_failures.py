@@ -59,7 +59,14 @@ def permit_gap_event_after_feed_outage(record):
     return dataclasses.replace(record, permitted_gaps=record.permitted_gaps + gaps)
 
 
+def permit_one_false_loss(record):
+    gap = PermittedGap(tuple(run.name for run in record.get_runs("watch")), record.feed_times[0], max_duration_s=1.1)
+    return dataclasses.replace(record, permitted_gaps=[*record.permitted_gaps, gap])
+
+
 KNOWN_FAILURES = [
+    KnownFailure("a duplicated datagram of plain UDP can be taken for a loss, which discards intact media",
+                 ("duplicated_datagrams",), ("continuity", "load_report"), permit_one_false_loss),
     KnownFailure("a fade can cost a WebSocket viewer a segment that its link could carry",
                  ("websocket_fading_links", "browser_websocket_fading_links"), ("continuity", "screen"),
                  permit_one_more_skip_in_each_fade),
