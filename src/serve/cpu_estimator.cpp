@@ -59,6 +59,9 @@ bool CpuEstimator::update_estimate(TimePoint now, const ThreadTimes& times, Data
                       idle_fraction,    send_rate,
                       committed_rate,   std::exchange(setup_size_, {}) / interval};
   samples_.front().fixed_rate = fixed_rate_;
+  // The limit keeps a thread that does little else from estimating an unlimited capacity.
+  samples_.front().handshake_fraction =
+      std::min(to_seconds(times.handshakes - start_times.handshakes) / to_seconds(interval), running_fraction / 2);
   samples_.front().core_busy_fraction =
       to_seconds(times.all_cores_busy - start_times.all_cores_busy) / to_seconds(interval);
   samples_.front().run_queue_fraction =
@@ -93,19 +96,20 @@ void CpuEstimator::update_capacity() {
   const double core_share = std::max(mean.running_fraction * (1 - kBaseUtilization) / (utilization_ - kBaseUtilization),
                                      compute_mean(kRecentSampleCount).running_fraction);
   const DataRate other_rate = mean.setup_rate + mean.fixed_rate;
+  const double work_fraction = mean.running_fraction - mean.handshake_fraction;
   if (unsaturated_count_ == kSampleCount) {
-    const DataRate rate = (std::max(mean.send_rate, mean.committed_rate) + other_rate) / mean.running_fraction;
+    const DataRate rate = (std::max(mean.send_rate, mean.committed_rate) + other_rate) / work_fraction;
     // While the stream pauses, grants cost nothing, which must not raise the estimate.
     const bool uses_grants = mean.committed_rate > DataRate{} && mean.send_rate >= mean.committed_rate * kMinGrantUsage;
     has_used_grants_ = has_used_grants_ || uses_grants;
     rate_per_core_ = has_used_grants_ && !uses_grants
-                         ? std::clamp(rate_per_core_, (mean.send_rate + other_rate) / mean.running_fraction, rate)
+                         ? std::clamp(rate_per_core_, (mean.send_rate + other_rate) / work_fraction, rate)
                          : rate;
   } else {
     // The polls and repeated requests of a saturation end with it, so only a lasting one lowers the rate.
     const bool is_unexplained = is_overloaded() && demand_ <= rate_per_core_ * core_share;
     rate_per_core_ = std::max(rate_per_core_ * (is_unexplained ? kOverloadDecay : kSaturationDecay),
-                              (mean.send_rate + other_rate) / mean.running_fraction);
+                              (mean.send_rate + other_rate) / work_fraction);
   }
   capacity_ = std::max(rate_per_core_ * core_share - mean.fixed_rate, kMinRatePerCore * core_share);
 }
@@ -160,6 +164,7 @@ CpuEstimator::Sample CpuEstimator::compute_mean(int sample_count) const {
   Sample mean{.idle_fraction = 0};
   for (const Sample& sample : std::span(samples_).first(sample_count)) {
     mean.running_fraction += sample.running_fraction / sample_count;
+    mean.handshake_fraction += sample.handshake_fraction / sample_count;
     mean.busy_fraction += sample.busy_fraction / sample_count;
     mean.idle_fraction += sample.idle_fraction / sample_count;
     mean.core_busy_fraction += sample.core_busy_fraction / sample_count;

@@ -14,6 +14,7 @@ struct ThreadTimes {
   Duration idle{};            // It had nothing to do.
   Duration all_cores_busy{};  // Some thread, perhaps this one, ran on each core that it may use.
   std::optional<Duration> run_queue_delay = std::nullopt;  // It was runnable without a core. Unset if not measured.
+  Duration handshakes{};  // The part of `running` that went to TLS handshakes, which do not recur.
 };
 
 class CpuEstimator {
@@ -67,6 +68,7 @@ class CpuEstimator {
     double core_busy_fraction = 0;
     double run_queue_fraction = 0;  // 1 if ThreadTimes::run_queue_delay is unset.
     DataRate fixed_rate;
+    double handshake_fraction = 0;  // At most half of `running_fraction`.
   };
 
   void update_capacity();

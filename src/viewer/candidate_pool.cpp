@@ -266,6 +266,13 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
   const auto is_larger = [&](const Candidate& each) { return get_upload_cap(each) > refusing_cap * kLargeCapRatio; };
   bool prefers_larger = refusing_cap > DataRate{} && std::ranges::any_of(candidates_, is_larger);
   if (prefers_larger) ++count;
+  const auto is_local_sender = [&](const Candidate& each) {
+    const Path* path = fetcher.find_path(each.get_endpoint());
+    return !each.is_remote && path != nullptr && path->is_open() && !path->is_suspected();
+  };
+  // The nearest site may have failed. Its many candidates would then hold a browser's few sessions for seconds.
+  const bool prefers_remote = shortage != Shortage::kNone && fetcher.get_state().subscription.has_played &&
+                              std::ranges::none_of(candidates_, is_local_sender);
   for (; count > 0; --count) {
     const auto get_priority = [&](const Candidate& candidate) {
       const bool is_excluded = candidate.probe_time == now || !candidate.is_eligible(now, shortage) ||
@@ -275,7 +282,7 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
       const bool is_preferred =
           (prefers_refusing && is_refusing(candidate)) || (prefers_larger && is_larger(candidate));
       // The newest of those that were never probed may be a seeder that has just started.
-      return std::tuple(is_excluded, !is_preferred, candidate.probe_time, candidate.is_remote);
+      return std::tuple(is_excluded, !is_preferred, candidate.probe_time, candidate.is_remote != prefers_remote);
     };
     const auto candidate = std::ranges::min_element(candidates_.rbegin(), candidates_.rend(), {}, get_priority);
     if (candidate == candidates_.rend() || std::get<0>(get_priority(*candidate))) return;

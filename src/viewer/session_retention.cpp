@@ -38,6 +38,10 @@ void SessionRetention::check_senders(TimePoint now, std::span<const Candidate> c
     }
   }
   if (spare != nullptr) endpoints_.push_back(spare->get_endpoint());
+  // Without one in another site, the viewer would wait for the timeout after the loss of its own.
+  const auto remote_candidate = std::ranges::find_if(candidates, &Candidate::is_remote);
+  if ((spare == nullptr || !spare->is_remote) && remote_candidate != candidates.end())
+    endpoints_.push_back(remote_candidate->get_endpoint());
 }
 
 void SessionRetention::add_offer(const Candidate& candidate, const ConnectionOffer& offer) {

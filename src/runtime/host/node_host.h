@@ -48,6 +48,7 @@ class NodeHost : public NodeOutput {
   void attach_node(Node& node);
   // The tunnel gets the QUIC packets that arrive, and the bursts for its peers.
   void attach_tunnel(const TunnelFactory& make_tunnel);
+  [[nodiscard]] Duration get_handshake_time() const { return tunnel_ ? tunnel_->get_handshake_time() : Duration{}; }
   // For one that the configuration does not make. Null detaches it.
   void set_reliable_transport(ReliableTransport* transport) { reliable_transport_ = transport; }
   // `server` is that of the node. It gets to prefetch, and sets the poll interval of the loop.

@@ -1,6 +1,7 @@
 #include "runtime/host/tunnel_host.h"
 
 #include "runtime/host/node_host.h"
+#include "runtime/loop/clock.h"
 #include "webtransport/quic_packets.h"
 
 namespace braidcast {
@@ -19,7 +20,10 @@ bool TunnelHost::receive_packet(TimePoint now, const Datagram& packet) {
     tunnel_->release_peer(advance_clock(now), packet.source);
   if (!is_quic_packet(packet.payload)) return false;
   receive_time_ = now;
+  const bool is_handshake = has_long_header(packet.payload);
+  if (is_handshake) handshake_time_ -= read_thread_cpu_time();
   tunnel_->receive_packet(advance_clock(now), packet);
+  if (is_handshake) handshake_time_ += read_thread_cpu_time();
   timer_.set_deadline(tunnel_->get_next_timeout());
   return true;
 }

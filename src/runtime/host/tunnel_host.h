@@ -20,6 +20,8 @@ class TunnelHost : private TunnelOutput {
   // Both return false if their argument is not for the tunnel.
   bool receive_packet(TimePoint now, const Datagram& packet);
   bool send_burst(const Burst& burst);
+  // The processor time of all packets that belong to a handshake.
+  [[nodiscard]] Duration get_handshake_time() const { return handshake_time_; }
 
  private:
   std::uint8_t* get_send_buffer() override;
@@ -34,6 +36,7 @@ class TunnelHost : private TunnelOutput {
   // The node's time, which a batch of datagrams may share, and the tunnel's, which a send in between advances.
   TimePoint receive_time_;
   TimePoint tunnel_time_;
+  Duration handshake_time_{};
 };
 
 }  // namespace braidcast

@@ -83,8 +83,9 @@ class ServingThreads::BudgetTimer {
   BudgetTimer(NodeHost& host, Server& server, BudgetPool& pool, int index, const WebSocketListener* listener)
       : host_(host), pool_(pool), index_(index), server_(server), listener_(listener), timer_(host.get_loop(), [this] {
           host_.call_node([this](TimePoint now) {
-            server_.record_thread_times(now, {read_thread_cpu_time(), host_.get_loop().get_idle_time(),
-                                              core_monitor_.read_busy_time(now), read_run_queue_delay()});
+            server_.record_thread_times(
+                now, {read_thread_cpu_time(), host_.get_loop().get_idle_time(), core_monitor_.read_busy_time(now),
+                      read_run_queue_delay(), get_handshake_time()});
             server_.set_unix_time_offset(now, read_unix_time_offset());
             update_budget(now);
           });
@@ -116,6 +117,10 @@ class ServingThreads::BudgetTimer {
   }
 
  private:
+  [[nodiscard]] Duration get_handshake_time() const {
+    return host_.get_handshake_time() + (listener_ != nullptr ? listener_->get_handshake_time() : Duration{});
+  }
+
   void update_budget(TimePoint now) {
     renew_budget(now);
     timer_.set_deadline(now + kBudgetInterval);

@@ -316,7 +316,9 @@ void WebSocketListener::advance_handshakes() {
       return handshake_timer_.set_deadline(now + kRetryInterval);
     const std::uint32_t index = handshakes_.get_first_index();
     handshakes_.remove_index(index);
+    const Duration start_cpu_time = read_thread_cpu_time();
     sessions_[index]->advance_handshake();
+    handshake_time_ += read_thread_cpu_time() - start_cpu_time;
   }
 }
 

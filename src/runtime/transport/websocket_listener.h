@@ -39,6 +39,8 @@ class WebSocketListener final : public ReliableTransport, private FlowControl {
   // Applies to later handshakes.
   void set_credentials(TlsCredentials credentials) { config_.credentials = std::move(credentials); }
   [[nodiscard]] WebSocketStatistics get_statistics() const;
+  // The processor time of all handshakes.
+  [[nodiscard]] Duration get_handshake_time() const { return handshake_time_; }
 
   void send_burst(const Burst& burst) override;
 
@@ -71,6 +73,7 @@ class WebSocketListener final : public ReliableTransport, private FlowControl {
   EvictionOrder eviction_order_;
   EvictionOrder handshake_eviction_order_;
   int handshake_count_ = 0;
+  Duration handshake_time_{};
   WebSocketStatistics statistics_;
   absl::flat_hash_map<Endpoint, Session*> sessions_by_peer_;  // Those that are not closed.
   std::vector<std::uint32_t> free_indexes_;

@@ -37,8 +37,11 @@ std::unique_ptr<Node> SeederHost::start_node(const Secret& entropy) {
 
 void SeederHost::run_action() {
   const CpuTimes times = get_loop()->get_cpu().get_times(get_true_time());
-  seeder_->get_server().record_thread_times(read_clock(), {to_true_time(times.running), to_true_time(times.idle),
-                                                           get_true_time() - to_true_time(times.spare)});
+  seeder_->get_server().record_thread_times(read_clock(),
+                                            {.running = to_true_time(times.running),
+                                             .idle = to_true_time(times.idle),
+                                             .all_cores_busy = get_true_time() - to_true_time(times.spare),
+                                             .handshakes = to_true_time(get_loop()->get_counters().handshake_time)});
   set_action_time(get_true_time() + kCpuReadingInterval);
 }
 

@@ -64,8 +64,12 @@ SocketBuffer::Entry ServerLoop::read_datagram(LinkTime now, TimePoint clock_read
   constexpr double kSystemCallShare = 0.4;  // Of `receive_us`.
   const bool is_discarded = type == MessageType::kRequest && clock_reading - entry.header.arrival_time > kMaxRequestAge;
   cpu_.add_work(now, costs_.receive_us * (is_discarded ? kSystemCallShare : 1) +
-                         (type == MessageType::kHello ? costs_.handshake_us : 0) +
-                         transports_.charge_received_datagram(now, entry.get_datagram().source));
+                         (type == MessageType::kHello ? costs_.handshake_us : 0));
+  if (const double session_us = transports_.charge_received_datagram(now, entry.get_datagram().source);
+      session_us > 0) {
+    const LinkTime start_time = cpu_.get_ready_time();
+    counters_.handshake_time += cpu_.add_work(now, session_us) - start_time;
+  }
   if (type != MessageType::kMedia) {
     ++counters_.received_count;
     counters_.total_age += clock_reading - entry.header.arrival_time;

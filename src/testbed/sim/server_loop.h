@@ -13,7 +13,8 @@ struct LoopCounters {
   std::int64_t drop_count = 0;
   std::int64_t burst_count = 0;
   std::int64_t lone_message_count = 0;
-  Duration total_age{};  // Of the received messages, when they were read.
+  Duration total_age{};       // Of the received messages, when they were read.
+  LinkTime handshake_time{};  // Of browsers' sessions.
 };
 
 // The event loop of a server with a finite CPU, as NodeHost runs it: each iteration reads a bounded number of

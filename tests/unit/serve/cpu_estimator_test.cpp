@@ -37,6 +37,15 @@ TEST_F(CpuEstimatorTest, ExtrapolatesTheSendRateToAFullThread) {
   EXPECT_NEAR(get_capacity_mbps(), 1000, 30);
 }
 
+TEST_F(CpuEstimatorTest, HandshakesOfAJoiningCrowdRaiseTheUtilizationWithoutLoweringTheCapacity) {
+  for (int sample_index = 0; sample_index < 30; ++sample_index) {
+    times.handshakes += 25ms;
+    run_thread(100ms, 0.95, 0.05, 700);
+  }
+  EXPECT_NEAR(estimator.get_utilization(), 0.95, 0.01);
+  EXPECT_NEAR(get_capacity_mbps(), 1000, 30);
+}
+
 TEST_F(CpuEstimatorTest, CountsTheWaitForACoreAsUtilization) {
   run_thread(2s, 0.15, 0.1, 700);
   EXPECT_NEAR(estimator.get_utilization(), 0.9, 0.01);

@@ -54,6 +54,22 @@ TEST_F(CandidatePoolTest, JoinOpensSixSessionsAndReplacesThoseThatDoNotAnswer) {
   EXPECT_EQ(std::ranges::count_if(pool.get_candidates(), is_probed), 11);
 }
 
+TEST_F(CandidatePoolTest, PlayingViewerWithoutALiveSenderInItsSiteProbesOtherSitesFirst) {
+  const auto count_remote_probes = [&] {
+    std::vector<Endpoint> seeders;
+    for (int index = 1; index <= 40; ++index) seeders.push_back(make_offer(kStartTime, index).endpoint);
+    CandidatePool pool(seeders, verifier, 1, true);
+    for (Candidate& candidate : std::span(pool.get_candidates()).first(20)) candidate.is_remote = true;
+    pool.send_probes(kStartTime, fetcher, 4, Shortage::kRate);
+    return std::ranges::count_if(pool.get_candidates(), [](const Candidate& candidate) {
+      return candidate.is_remote && candidate.probe_time == kStartTime;
+    });
+  };
+  EXPECT_EQ(count_remote_probes(), 0);
+  fetcher.report_segment(true);
+  EXPECT_EQ(count_remote_probes(), 4);
+}
+
 TEST_F(CandidatePoolTest, ViewersWithTheSameLongListProbeDifferentSeedersFirst) {
   std::vector<Endpoint> seeders;
   for (int index = 1; index <= 40; ++index) seeders.push_back(make_offer(kStartTime, index).endpoint);
