@@ -74,6 +74,25 @@ None of this was measured on real processes: two runs on a busy machine gave no 
 
 `recovery` stays broken. Five handshakes take 4 s, the restarted seeders need about 1 s for the newest segments, and the first required segment is due 5 s after the failure.
 
-**Not finished.** The CPU estimate takes a browser's handshake for the cost of media, so a seeder sheds browsers that it has just admitted. Counting each opening as 450 kB more
-of setup work lowered the skips of a join surge from 666 to 27, on two seeds of the smaller pool. It is not kept, because only a Hello says that a client has a session, and a Hello
-does not say that the session is new: a mass switch of streams would inflate the estimate. The transports would have to report their handshakes.
+## Handshakes in the CPU estimate, and a site of 60 seeders
+
+The CPU estimate took a browser's handshake for the cost of media, so a seeder shed browsers that it had just admitted. Counting each opening as 450 kB more
+of setup work lowered the skips of a join surge from 666 to 27, on two seeds of the smaller pool. It was not kept, because a Hello
+does not say that its session is new: a mass switch of streams would inflate the estimate. The transports now measure the processor time of their handshakes, and the estimate omits it.
+
+A [match day](match-day.md) with 240 seeders showed two faults that pools of 24 and 32 had not. A few browsers in a thousand have no live spare in another site when their own fails.
+
+- They probed the candidates of their own site first, four at a time, and each dead one held a session for 1 s. One found a sender after 3 s. A playing viewer without a live local sender now probes remote ones first.
+- `SessionRetention` took the silence for a restart, and held one to its dead senders for 4.5 s. It now also permits one remote candidate.
+
+The match day with 20,000 viewers, 160 seeders and six streams, all joins within 8 s, seeds 7103 and 7104. The skips include those on traced links.
+
+| build | skips of the joins | skips after the site's loss | `recovery` violations |
+| --- | --- | --- | --- |
+| before | 68 | 33 | 6 |
+| only without handshakes in the estimate | 5 | 40 | 12 |
+| only with remote probes first | 68, 174 | 20, 18 | 4, 4 |
+| both | 5, 29 | 19, 43 | 4, 7 |
+| and the remote candidate of `SessionRetention` (kept) | 5 | 18 | 0 |
+
+The estimate's change ends most skips of a join surge, and may cost some after a failure: two seeds cannot tell. The sessions' time on real processes is measured by code that no test checks.
