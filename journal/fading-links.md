@@ -175,3 +175,17 @@ two repair rounds and no room for copies, and one run of losses takes all twelve
 
 A sender posts each packet with its arrival time, so a change of its uplink's rate must find them in the receivers' queues. Faults are applied while all shards are stopped,
 so the engine walks those queues, and only if the uplink has a backlog. Holding packets at the sender until they leave would have cost an event for each.
+
+## Segments that were never skipped
+
+The [match day](match-day.md) skipped the stream's last segment on 8 of 2,000 traced links, and almost no other. One such viewer lacked 10 of 427 packets for 2.9 s, and did not ask for them.
+My guess was that the requests for the segment after the last, which never arrives, counted as a queue. The cause was that removing this predicted segment set `has_skipped_last`,
+so in a fade the last segment, which has no keyframe, seemed to lack its predecessor. The segment that a successor replaces had the same effect. Simulated, 20 viewers in a fade to 3 Mbit/s:
+
+| counts as a skip | fade at the end, of 200 | fade at a takeover, of 320 |
+| --- | --- | --- |
+| any incomplete download | 11 | 28 |
+| not a predicted segment | 0 | 18 |
+| nor a replaced one (kept) | 0 | 0 |
+
+No search had drawn a trace together with an end or a takeover and keyframes 2 s apart.

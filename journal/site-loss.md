@@ -95,4 +95,5 @@ The match day with 20,000 viewers, 160 seeders and six streams, all joins within
 | both | 5, 29 | 19, 43 | 4, 7 |
 | and the remote candidate of `SessionRetention` (kept) | 5 | 18 | 0 |
 
-The estimate's change ends most skips of a join surge, and may cost some after a failure: two seeds cannot tell. The sessions' time on real processes is measured by code that no test checks.
+The estimate's change ends most skips of a join surge, and may cost some after a failure: two seeds cannot tell. No test checks the measurement on real processes;
+in one run, a new seeder counted 8.0 ms for its first seven WebTransport sessions.
