@@ -197,9 +197,9 @@ LinkRates PacingController::compute_rates(TimePoint now, const LinkState& link) 
       return {capacity, rate, rate};
     }
     const DataRate min_capacity = capacity / (1 + link.capacity->relative_error);
-    // A link that is slower than the stream is always full, so any excess would only add a queue and loss.
-    const DataRate max_capacity =
-        link.capacity->rate < link.stream_rate ? capacity : capacity * (1 + link.capacity->relative_error / 2);
+    // A link that is certainly slower than the stream is always full, so any excess would only add a queue and loss.
+    const bool is_slow = link.capacity->rate * (1 + link.capacity->relative_error) < link.stream_rate;
+    const DataRate max_capacity = is_slow ? capacity : capacity * (1 + link.capacity->relative_error / 2);
     link_rate = max_capacity * kLinkUtilization;
     rate = std::clamp(rate, min_capacity * (link.has_shallow_queue ? kShallowUtilization : kPacingUtilization),
                       max_capacity * kPacingUtilization);

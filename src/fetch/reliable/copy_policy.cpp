@@ -32,8 +32,7 @@ bool is_queueing(const FetchState& state) {
   const Duration rtt = find_base_rtt(state);
   // Delays count from the round trip, which includes a standing queue.
   const Duration delay = state.delivery.get_mean_delay() + std::max<Duration>(state.window.get_min_rtt() - rtt, 0ms);
-  return state.window.is_link_limited() || state.window.has_standing_queue() ||
-         delay > kMaxLossDelayRttCount * rtt + kMaxLossDelayMargin;
+  return state.window.is_link_limited() || delay > kMaxLossDelayRttCount * rtt + kMaxLossDelayMargin;
 }
 
 // The only evidence of a part may be in the connection that has stalled, so the next parts are presumed to exist.

@@ -1,6 +1,7 @@
 #include "fetch/reliable/outstanding_window.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace braidcast {
 namespace {
@@ -9,7 +10,7 @@ namespace {
 // margin.
 constexpr int kMaxRttCount = 8;
 constexpr Duration kMaxMargin = 150ms;
-constexpr double kMinRttCount = 1.25;
+constexpr int kMinRttCount = 2;
 constexpr Duration kMinMargin = 60ms;
 constexpr double kLimitedScale = 0.6;  // Takes two reductions, since all of one round's samples may have met a loss.
 
@@ -22,7 +23,7 @@ constexpr double kGrowthFactor = 1.3;
 constexpr double kReductionFactor = 0.65;
 
 Duration compute_max_duration(Duration rtt) { return kMaxRttCount * rtt + kMaxMargin; }
-Duration compute_min_duration(Duration rtt) { return scale_duration(rtt, kMinRttCount) + kMinMargin; }
+Duration compute_min_duration(Duration rtt) { return kMinRttCount * rtt + kMinMargin; }
 
 }  // namespace
 
@@ -32,7 +33,9 @@ void OutstandingWindow::add_rtt(TimePoint now, Duration rtt, Duration base_rtt) 
     min_rtts_ = {rtt, min_rtts_[0]};
   }
   min_rtts_[0] = std::min(min_rtts_[0], rtt);
-  for (Duration& min_rtt : min_rtts_) min_rtt = std::max(min_rtt, std::min(base_rtt, rtt));
+  // A new path begins with the round trip of an old probe, so only a sample lowers the base.
+  base_rtt_ = std::min(std::max(base_rtt_, base_rtt), rtt);
+  for (Duration& min_rtt : min_rtts_) min_rtt = std::max(min_rtt, base_rtt_);
   // The samples after a drain would show no queue.
   const bool is_drained = is_link_limited() && now - period_start_ < 2 * compute_min_duration(get_min_rtt());
   if (is_drained) return;
@@ -42,11 +45,16 @@ void OutstandingWindow::add_rtt(TimePoint now, Duration rtt, Duration base_rtt) 
 
 void OutstandingWindow::finish_round(TimePoint now) {
   const Duration rtt = get_min_rtt();
+  const bool was_limited = is_link_limited();
   const Duration queue_delay = round_min_rtt_ - rtt;
   // A sender's pacing delays the end of a burst by a part of the round trip.
   if (!was_full_ || queue_delay < kLowQueueDelay + rtt / 4) scale_ *= kGrowthFactor;
-  has_standing_queue_ = queue_delay > kHighQueueDelay + rtt / 4;
-  if (was_full_ && has_standing_queue_) scale_ *= kReductionFactor;
+  if (was_full_ && queue_delay > kHighQueueDelay + rtt / 4) {
+    scale_ *= kReductionFactor;
+    queue_time_ = now;
+  }
+  // A short queue drops what it cannot hold, and then shows in only some rounds.
+  if (was_limited && now - queue_time_ < kRttPeriod) scale_ = std::min(scale_, std::nextafter(kLimitedScale, 0.0));
   scale_ = std::clamp(scale_, to_seconds(compute_min_duration(rtt)) / to_seconds(compute_max_duration(rtt)), 1.0);
   round_start_ = now;
   round_min_rtt_ = Duration::max();

@@ -13,16 +13,18 @@ namespace braidcast {
 // queue tells them apart: it delays every message, whereas some always escape the loss.
 class OutstandingWindow {
  public:
-  // `rtt` is a sample of any connection, with its queueing and retransmissions. The route takes at least `base_rtt`.
+  // `rtt` is a sample of any connection, with its queueing and retransmissions. `base_rtt` is what the paths know of
+  // the route.
   void add_rtt(TimePoint now, Duration rtt, Duration base_rtt);
   // Records that the window has held back a request.
   void mark_full() { was_full_ = true; }
 
   // The least of the recent samples, or 0.
   [[nodiscard]] Duration get_min_rtt() const;
+  // The round trip without a queue, or 0.
+  [[nodiscard]] Duration get_base_rtt() const { return base_rtt_; }
   // Whether the link is the limit, so that a copy takes the time of other packets.
   [[nodiscard]] bool is_link_limited() const;
-  [[nodiscard]] bool has_standing_queue() const { return has_standing_queue_; }
   // `rtt` is that of the nearest sender.
   [[nodiscard]] Duration compute_duration(TimePoint now, Duration rtt) const;
 
@@ -31,11 +33,12 @@ class OutstandingWindow {
 
   TimePoint period_start_ = kDistantPast;
   std::array<Duration, 2> min_rtts_{Duration::max(), Duration::max()};  // Of this period, and of the one before.
+  Duration base_rtt_{};
   TimePoint round_start_ = kDistantPast;
   Duration round_min_rtt_ = Duration::max();
-  bool has_standing_queue_ = false;  // In the last round.
-  bool was_full_ = false;            // In this round.
-  double scale_ = 1;                 // Of the longest duration.
+  TimePoint queue_time_ = kDistantPast;  // The end of the last round with a standing queue.
+  bool was_full_ = false;                // In this round.
+  double scale_ = 1;                     // Of the longest duration.
 };
 
 }  // namespace braidcast

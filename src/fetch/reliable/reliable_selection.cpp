@@ -63,7 +63,7 @@ Duration find_base_rtt(const FetchState& state) {
     // A longer route delays the requests too, which a full downlink does not.
     route_rtt = std::min(route_rtt, estimates.get_base_rtt() + 2 * estimates.get_request_queue_delay());
   }
-  return route_rtt == Duration::max() ? rtt : route_rtt;
+  return std::max(route_rtt == Duration::max() ? rtt : route_rtt, state.window.get_base_rtt());
 }
 
 int compute_window_size(TimePoint now, const FetchState& state) {
