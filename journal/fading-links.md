@@ -171,6 +171,47 @@ two repair rounds and no room for copies, and one run of losses takes all twelve
 | A queue under jitter passes for a route | Not attempted. One test's samples equal those of a route. |
 | 500 kbit/s at a 2 s delay on 0.8 Mbit/s; a 256 kbit/s uplink; new viewers behind seeder queues of 3 ms | Not attempted. The first has its bound [above](#the-start-on-a-slow-link). |
 
+## One selection for slow links
+
+`select_by_link_rate` now serves UDP and [WebSocket](websocket-transport.md#slow-and-narrow-links). The figures are the played share of what the rate carries, as means over six kinds of link
+at 1.5, 1.75, 2, 3 and 4 Mbit/s. "Lossy" is the kind with 3%, 150 ms and 10 ms of jitter, over three kinds of stream.
+
+| change | a keyframe each second | each 2 s | lossy |
+| --- | --- | --- | --- |
+| None | 94.0% | 84.6% | 78.3% |
+| The last group's length predicts which segments lack a keyframe | 94.0% | 85.1% | 76.1% |
+| That, and a slow link is paced at its estimated capacity, not at the top of the error | 95.7% | 87.7% | 86.7% |
+| That, and a segment may begin at 0.9 of the rate, and may take an idle link from its first part on | 96.9% | 89.0% | 88.1% |
+| Dropped: the search also runs below the stream's rate, instead of the third row | 87.0% | 79.6% | 74.7% |
+| Dropped: a segment that was given up never returns ahead of a later one | 96.6% | 90.0% | 88.6%, and 16 more skips on the traces |
+| Dropped: the tolerance rises as soon as a segment has begun | 96.2% | 85.2% | 84.0% |
+| A fresh seed: before, then after | 94.3%, 97.1% | 83.6%, 88.6% | 77.1%, 88.2% |
+
+I expected the selection to be at fault, but the main cause was the rate. On 1.5 Mbit/s the viewer paced at 1.6, which added 100 ms of queue and 4% of loss, and began segments that
+ended five packets short. That case went from 34% to 77%. The first version applied the lower rate whenever the estimate was under the stream's. On 5.9 Mbit/s with 30 ms of jitter the
+estimate often is, and skips rose from 333 to 592 of 4,450. Now the estimate plus its error must be, and 48 fresh seeds skip 829 against 751 of 13,330.
+
+With keyframes 2 s apart, 1.5 Mbit/s stays at 72%, which is one segment in 4 s. Two in 6 s would need 5.74 s of the link from 0.18 s on, which leaves 80 ms for the round trip and all Statuses.
+
+## The last attempts
+
+**Skips where the ideal has none.** On the development windows, 34 remained: 15 at an outage of three whole seconds, and 9 at 3 s of at most 1 Mbit/s. In each of the four that I traced, the viewer lacked
+136 packets of a segment when the link stopped: 0.3 s of the stream, of which a part's ingest, its replication and the path take about 0.2 s. The outage then lasts until that segment's deadline.
+Jobs that always wait at the senders leave 26, but would cost every steady link its batching and standing jobs. Sending them 100 ms earlier leaves 28, and ignoring path bottlenecks after a step 33.
+None was kept. The held-out half has 11 of 34,344 aligned and 8 shifted, and 558 and 520 skips in all.
+
+| case | attempt or bound |
+| --- | --- |
+| 500 kbit/s at a 2 s delay on 0.8 Mbit/s and 300 ms | A bound. The deadline must hold for any split of the round trip, so the only part has 1 s minus 0.3 s and 30 ms of replication. Its 55 packets take 0.68 s of those 0.67 s. In a trace, the first arrive 0.65 s before the deadline, and the link is busy from then on. Only shorter parts would help, which is another wire format. |
+| A 256 kbit/s uplink | A new viewer's backlog takes over 30 requests a second, with up to 14 copies each, and fills the queue before any answer shows it. At most three copies until the viewer plays gave 16 skips for 58 of 25,570, but on fresh seeds 64 for 84 of 63,940. It also cost the worst link four skips with the automatic delay, so it was dropped. A limit of four for all viewers doubled the skips at a 3 s delay, and limits only after a queue has shown gave 39 to 58 for 58. |
+| A shaper with a deep queue | Limiting a new viewer's outstanding packets to 1.5, 1.2, 0.9 and 0.7 segments gave 21, 18, 5 and 18 skips among 240 viewers, against 21. A gain at one value only is no fix. |
+| A queue under jitter passes for a route | A bound. A standing queue has the same samples as a route. For a growth of 8 ms a second under 30 ms of jitter, a least-squares slope errs in 32% of the trials after 1.5 s, in 8% after 3 s, and in 0.1% after 5 s. A longer route would pass for a queue for that long, and a queue of 6 s counts as contention. |
+| `recovery` at 2 s on 8.5 Mbit/s, and at 3 s on 6 Mbit/s | They skip 108 and 66 of 2,200, and 65 and 57 without any failure. On 30 Mbit/s they skip 1 and 0, and with constant sizes 47 and 3, so the limit is the link's time for large segments. 24 request copies, a last round's risk of 10% and twice the lead each changed that by under 10. |
+| `recovery` on 5.9 Mbit/s with a 5 ms queue and 30 ms of jitter | 227 of 2,230; 79 without the jitter, 43 with a 50 ms queue, and 64 on 8 Mbit/s. Jitter of six times the queue makes packets collide at any spacing that carries the stream. |
+| Four TCP shares behind a small bucket | No new attempt. The [bound above](#what-remains-of-the-known-issues) holds: two shares per sender are less than the stream. |
+
+The constants were not reduced. Counting each `constexpr` outside `reliable/`, there are 343, against 329 in 0.3.0.
+
 ## Uplink queues in the testbed
 
 A sender posts each packet with its arrival time, so a change of its uplink's rate must find them in the receivers' queues. Faults are applied while all shards are stopped,

@@ -122,6 +122,36 @@ its connection and makes its sender look as if it lags.
 
 In the audit's `websocket_faults`, before viewers released settled segments early, the median delay from ingest to playing was 3.77 s over UDP, and 3.72 to 3.78 s on four WebSocket links.
 
+## Slow and narrow links
+
+The kernel's figures are skips in three runs of 60 s with four viewers. The first two rows ran alternately, and the last one later.
+
+| step | 10%, 300 ms | 5 Mbit/s, 3%, 150 ms | 3 Mbit/s | that with 5%, 150 ms | 2 Mbit/s, 1%, 100 ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 4.5% | 37% | 36% | 72% | 76% |
+| UDP's selection, dated Statuses, no condition on the rate, and fewer copies behind a queue | 6.0% | 14% | 35% | 63% | 73% |
+| Without that last rule; a window of at least two round trips; the limit lasts 3 s beyond its last queue | 3.1% | 9.6% | 34% | 50% | 65% |
+| What the link forces | 0 | 0 | 31% | 34% | 54% |
+
+- **The selection ignored keyframes.** With one every 2 s, the model's 2 Mbit/s link played 51% of what it carries, and 92% with UDP's rule. No benchmark had such a stream.
+- **Links of one to two times the stream's rate collapsed,** and no test had one with loss. Queued Statuses passed for a lagging sender or a stalled publisher, so jobs were canceled
+  and requested again. The window never shrank, because the rate was above the stream's. On the model's 5 Mbit/s, dating the Statuses gave 195 skips of 360, and dropping the rate condition 0.
+- **A longer route passed for a queue.** The paths' base round trips rise by 1/256 a sample, so the window stayed at 0.4 s on a route of 300 ms. The requests' delay now raises the base,
+  because a full downlink does not delay them. That was not enough: each new path brought the round trip of its old probe. Only a sample lowers the base now. After a step from 30 to 300 ms
+  at 10% loss, the model skips 10 of 360, from 60.
+- **The model hid a cause that the kernel showed.** A 100 ms queue drops packets, so some rounds show no delay. The window grew, the link counted as unlimited, and the viewer began
+  segments for 5.6 Mbit/s on a link of 2. Keeping the limit for 3 s gave 151 skips for 190 of 299 on the lossy 3 Mbit/s link. A threshold on the rate did no better.
+
+| dropped | result |
+| --- | --- |
+| Fewer copies while a round shows a queue | The model's 8 Mbit/s at 10% and 300 ms skips 2% instead of about 45%. On the kernel that link skips 10% either way, and 20 Mbit/s about 16 for 9 of 280. |
+| Any queue shrinks the window, full or not | It also cures that link in the model, but a longer route then cost 24 to 41 of 180 segments. |
+| A delay beyond the window resets the minimum round trip | It follows routes, but the first window's queue then becomes the base: 48% for 92% on 1.5 Mbit/s. |
+| Draining every 10 s instead of 3 | Up to five points more on slow lossy links, but 26 skips of 180 after a step to 800 ms. |
+| UDP's selection on fast links too | No gain, and up to 13 points less on slow ones. |
+
+Still open: on a slow link of 200 to 300 ms, the first window holds 4 s of the link. The model cannot take that back, and its viewer plays 40 to 60% of the capacity in its first minute.
+
 ## CPU time
 
 In a profile of a seeder with 250 viewers on clean links, OpenSSL took a quarter of the process's time, and each part of 64 packets took two writes because
