@@ -150,6 +150,11 @@ The kernel's figures are skips in three runs of 60 s with four viewers. The firs
 | Draining every 10 s instead of 3 | Up to five points more on slow lossy links, but 26 skips of 180 after a step to 800 ms. |
 | UDP's selection on fast links too | No gain, and up to 13 points less on slow ones. |
 
+**The worst link got worse, which the short runs had hidden.** In two runs of 170 s with 20 viewers, 20 Mbit/s at 10% and 300 ms skipped 61 and 66 of 3,294, against 38 and 36 before these steps.
+The likely cause is that it now sometimes passes for a limited link, without the condition on the rate. The senders' longer turns came in the same hour, and were not measured apart.
+At 5% and 150 ms, 2 of 29,882 were skipped, so dating the Statuses did not end those skips. In the audit, `websocket_link_changes` skipped 3 of 292, where viewers had lost 11 to 19 s each,
+and `websocket_fading_links` 27 of 384, from 38.
+
 Still open: on a slow link of 200 to 300 ms, the first window holds 4 s of the link. The model cannot take that back, and its viewer plays 40 to 60% of the capacity in its first minute.
 
 ## CPU time
