@@ -285,3 +285,46 @@ All that are not listed are as strict or stricter.
 | Preroll has no deadline. | Its bytes, and that it leads from a keyframe to a first segment that has none. The count of skips still starts 5 s after the join. | The viewer labels it, also without `releases_early`. Preroll that repeats or overlaps a first segment with a keyframe passes. The audit records no preroll of a browser. |
 | A viewer is held to the automatic delay that it reports. | It is clamped to the scenario's maximum, which this review found missing. A test reports half of the true delay. | That the delay is short: only tests that limit `live_delay_ms` check that. |
 | The audit splits a viewer's record at each switch. | The checks in `VISIT_CHECKS`, and `switches`. | `progress` and `pictures`, although its README says that every check applies. |
+
+## Changes from 2832dd04 to bc77d482
+
+A model that wrote none of the product read every change to an existing test, to bench/ and to src/testbed. No scenario file and nothing in
+src/testbed/check changed. It wrote the changes to tests/audit itself, so the last table is its own account and not an independent verdict.
+
+### Laxer
+
+| what had changed | verdict |
+| --- | --- |
+| `test_loss_and_return_of_udp_cost_no_segment` permits two skips at a loss of UDP just after the join, where it permitted none. | The test failed in 3 of 7 runs of Firefox under load, and its limit was raised. The system is not fixed, and the former assertion has no expected failure. docs/browser.md states the cost. The return of UDP, and a new second loss, must cost nothing. |
+| `LateStandbyIsExactSoonAfterItsStart` gives the standby 14.5 s of input instead of 4.5 s. The former case now expects a `gap` event from 0. | The former rule repeated media on seed 940376, so the reason is valid, and docs/standby.md states the new limit. The former case still requires every frame. No test gives two equal histories for this input. |
+| `LossyLinkWithLittleToSpareCarriesTheStream`, new in this range, lost its link of 8 Mbit/s at 10% and 300 ms to `KnownIssueCopiesFillANarrowWorstLink`. | The rule that passed it gained nothing on the kernel's TCP and was removed. That expected failure has no lower bound, so it would also accept a viewer that plays nothing. The same holds for `KnownIssueSlowDistantLinkPlaysUnderNineTenthsOfItsCapacity`. |
+| That test and `LongerRoundTripOfALossyLinkDoesNotPassForAQueue` apply their limits to the mean of three seeds instead of one. | Each changed after it had failed. One bad seed can now pass. The authors measured that 4 of 30 and 2 of 5 single seeds failed before the change of the product too. |
+| The case `5mbps-lossy` of bench/websocket_links.py, new in this range, permits 15% of skips instead of 5%. | It never met 5%. Like that of `10%-8mbps`, the limit follows the result. |
+
+### As strict or stricter
+
+| what had changed | verdict |
+| --- | --- |
+| `KnownIssueGapFollowsTheHoleOfEarlyAudioBeforeACut` was deleted for a proof. | Restored after this review. The proof had another input, and holds only for a delay under 1.3 s. |
+| `find_source_indexes` and `count_timely_publications` ignore a commit of 0 bytes. | As strict: it marks the end, and every segment with media still counts. |
+| `LossBeforeAnEmptyEndMarkerIsAnErrorOfTheStandbyToo` pauses the pool at 12.3 s instead of 12.4 s. | As strict: the last segment is now published before 12.4 s, so the former timing has no loss to report. |
+| The expected failures of a late standby's skip, an early copy's repeat, the last segment beside a standby, an interleaved PES packet, the only live seeder, a rise of the bitrate and the failover reserve are ordinary tests. | Stricter, on the same seeds and workloads. The test of the only live seeder has 16 seeds instead of 4. |
+| `TwoStalls` of `BusyPoolTest` permits no violation on seed 1, and its expected failure 4 instead of 12. | Restored, and stricter. |
+| The tests of open GOPs count positions from 1 s, or from the first picture. | As strict: the tolerances are the same. They no longer exempt a gray first picture or an error at a seek, which is stricter. |
+| The test of an origin's final playlist uses an issued token, with and without a viewer limit. | Stricter. It no longer runs with the operator's token, which has no limit either. |
+| `test_first_command_of_the_runbook_writes_a_link` and `PreviewNeedsAWholeSegmentAndDoesNotPlayIt` are deleted. | As strict: test_guide.py runs that command and uses its link, and the previewing function is gone. |
+| test_tokens.py expects a new wording, quic_state_test.cpp calls `AckRanges`, and the continuity model omits a deleted field. | The same assertions. |
+| `make test` runs more end-to-end tests at once, and exclusive ones in parallel on 16 cores or more. | The same assertions, with less CPU for each test. |
+| On several hosts, `lab` puts a viewer's whole round trip in the inbound direction and dates packets by the kernel's time. Its viewers use another burst size, and its seeders advertise their machine's load. | The checks are as strict, because events have the machine's time. The workload is milder than that of 0.3.0's test day: a late process no longer lengthens the round trip or fills the link's queue. The last two are settings of `lab`, not the product's defaults. |
+
+### The audit
+
+| what had changed | account |
+| --- | --- |
+| `gap_bounds` permits 12 s more width in `independent_encoders`. | Laxer, to what docs/takeovers.md states for an undeclared delay. `declared_independent_encoders` has the former width, and fails it as an expected failure. |
+| `stalls` no longer applies to pages, and `pictures` counts only the frames that were due. | `pictures` is laxer by about a second of frames in a run. `screen` replaces `stalls` with the element's position, in all scenarios, but not in the 15 s after a browser's launch or the first 5 s of a stream. |
+| `duplicated_datagrams` and the three scenarios of takeovers over SRT have new expected failures. | Laxer for scenarios that had passed: the first may lose 1.1 s once, and the others may report a gap without a loss within 13 s of a feed's return. Both are known issues. |
+| `switches` ignores the old stream's packets from a seeder that was paused at the switch. | No earlier scenario had such a pause. A new mutation tests the rule. |
+| `watch --http` may use 26 MB more, and `recovery` counts 2 s instead of two segments. | No earlier scenario had that option or other segments. |
+| The sources have AAC instead of MPEG audio Layer II, and a page's frames are compared exactly. | Stricter. Only the looping source still has Layer II. |
+| The mutations `delay_skip_report` and `delay_output_after_takeover` count from the deadline and from the player's clock. | Both went undetected once segments were handed over early. Each now exceeds its limit by 0.1 s or less. |
