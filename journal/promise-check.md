@@ -374,3 +374,40 @@ A page shows a picture up to 5.8 s after its ingest just after a switch, and is 
 - The first Chromium of a scenario fell up to 1.3 s behind while the other browsers were launched on its cores, and regained 80 ms a second.
   `screen` therefore starts 15 s after the last launch.
 - The recorder's Python process crashed at its exit after the page had reported the stream's end. It now exits without finalization.
+
+### Later runs before the last fixes
+
+| commit | seed | scenarios | passed | violations beyond the expected failures of that time |
+| --- | --- | --- | --- | --- |
+| b419e5e7 | 501 | the former 62 without a browser | 60 | The wide bounds above, and one undetected mutation |
+| b419e5e7 | 503 | 18 with browsers | 11 | The WebSocket defect above, Firefox's silence, and five errors of the audit: `stalls` three times, the start of a viewer with the automatic delay, and the recorder's crash |
+| b7126632 | 506 | 75 without a browser | 69 | The first four rows below, one undetected mutation, and packets of an old stream from a seeder that was paused at the switch |
+| bc775b82 | 508 | 20 with browsers | 18 | The last two rows below |
+
+| finding | evidence | state |
+| --- | --- | --- |
+| A duplicated datagram is taken for a loss, and 0.44 or 0.64 s of intact media are discarded and reported. | Two of four runs of `duplicated_datagrams` with AAC. The encoder's output differs between runs; on the same bytes, b419e5e7 and the later code failed alike. Both times, a datagram of null packets was duplicated just before one with null packets, a PAT and a PMT. | An expected failure |
+| A takeover reports a gap from 0 to 1,050 ms although nothing is missing. | The standby's SRT feed had returned 7 s earlier. It repeated on the same seed. | An expected failure |
+| A fade costs a WebSocket viewer one more segment than the scenario permits. | One of 388 segments | An expected failure |
+| A WebSocket viewer at 5% and 150 ms skipped a segment as a crowd filled the pool. | One of 234 segments, beside a CPU wait of 43 ms. It did not repeat on the same seed. | Not traced |
+| Preroll lasted 4 s, where docs/startup.md says 3. | Firefox switched while a site was paused, and its download took 2.6 s. Every frame was right. | Open. It harms nobody, and the check keeps the documented limit. |
+| A Chromium page posted nothing after its first 0.5 s, so `browser_switches` did not complete. | The recorder chains its requests, so one that fails ends the record. Chromium aborts requests when it notices a new network interface, which is the probable cause. This may also explain the earlier timeout and Firefox's silence. | Open: the recorder should repeat a failed request. |
+
+### Reproductions of earlier bugs
+
+Earlier reviews left 177 scripts, each of which shows one bug on real processes. They are not in the repository. At b419e5e7, the 170 that do not saturate
+their cores ran at low priority: 148 passed, and 22 did not. Those that could not run were repeated from an adapted copy.
+
+| scripts | class | result |
+| --- | --- | --- |
+| `dropout_after_first_frame_is_played_unreported`, `file_retry_reports_played_media_as_skipped`, `file_standby_runs_ahead_during_outage`, `gap_after_short_segment_is_overstated`, `new_publisher_on_later_feed_repeats_media`, `pipe_restart_overstates_gap`, `reconnecting_player_misses_a_played_segment`, `restart_before_first_play_overstates_gap`, `second_stream_start_is_lost_unreported`, `superseded_end_marker_stops_viewers_later`, `two_standbys_let_stream_end_early` | Outdated: they cannot parse a `gap` event. | All 11 pass once they ignore it. |
+| `aliased_seeder_is_asked_for_more_than_its_cap` | Outdated: it parses wire version 3. | Passes with the audit's decoder: at most 2.8 of 3 Mbit/s. |
+| `events_file_is_corrupted` | Outdated: it waits for a file of exactly the size limit, which the file no longer reaches. | Passes when it waits for 100 bytes less, and 5 s. |
+| `last_frame_covers_hls_fallback` | Outdated: one seeder's restart no longer moves the page to HLS. | Passes when all seeders restart. |
+| `current_webtransport_draft_is_refused`, `http3_violations_are_ignored` | Missing tool: aioquic | Both pass with it. |
+| `library_stop_waits_for_a_name_lookup` | Missing file: the library was not beside the copied executable. | Passes with it. |
+| `firefox_140_gets_no_media` | Missing tool: Firefox 140 | Not run. |
+| `alerts_fire_at_common_scrape_interval` | The loaded machine: only 74 segments were published in 80 s. | Passes unchanged. |
+| `browser_misses_only_live_bootstrap_seeder` | Product defect, a known issue: Chromium limits failed handshakes. | Fails, twice. |
+| `udp_loss_of_16_packets_unreported` | Product limit: plain UDP cannot show that loss, and the input is marked as unverified. | Fails. |
+| `srt_close_loses_last_media` | Documented limit: ffmpeg exits without sending its last frames unless its URL has `linger`. That cause was not traced in this run. | Fails with 248 of 250 frames; the original bug lost about 50. |
