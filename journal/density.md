@@ -79,3 +79,59 @@ traces of the first 12 viewers much of the rest. Dropping detail above a size li
 Above 256 machines, the network that was used sets up a link when it is first needed, and drops it after 30 idle seconds. In the earlier run on 1,000,
 486 of 647 skips were of viewers that started late. That cause is likely, not proven. Each host now pings all others every 15 s, from before the start,
 and the report counts the pairs that had no contact. Smaller clusters cannot show whether that suffices.
+
+On 260 and 500 machines, every pair had contact before each of six starts. The four runs with up to 80 viewers each had no skip from a late start.
+
+## What a software network charges for
+
+A bare UDP loop on 24 real machines of 2 cores, for 4 s in each row, with all-to-all traffic and a wakeup every 8 ms. Figures are the machines' mean busy cores. They come from
+sampled ticks, which a periodic load distorts, so differences under 0.1 may be noise: one row gave 0.90 and 0.87 in two passes, but single machines 0.45 to 1.66.
+
+| datagrams a second, in each direction | MB/s | cores |
+| --- | --- | --- |
+| 4,000 of 100 bytes | 0.4 | 0.41 |
+| 10,000 of 100 bytes | 1 | 0.71 |
+| 1,800 of 58 kB | 105 | 0.54 |
+| 3,600 of 29 kB | 105 | 0.63 |
+| 7,200 of 15 kB | 105 | 0.84 |
+| 2,600 of 40 kB and 1,400 small ones | 105 | 0.74 |
+| The same, with wakeups every 24 ms; aligned on all machines | 105 | 0.69; 0.65 |
+| 5,000 of 21 kB and 5,000 small ones | 105 | 0.90, 0.87 |
+| The same, with wakeups every 2 ms; every 24 ms | 105 | 1.10; 0.86 |
+| The same, aligned, every 8 ms; every 24 ms | 105 | 0.94; 0.80 |
+| The same, to one peer | 105 | 0.71 |
+
+Datagrams and wakeups cost more than bytes. The floor for test day is about 0.54 cores, and about 0.85 had been measured. [test-day.md](test-day.md#from-100-machines-to-500) has the runs for the changes below.
+
+| change | its own gain |
+| --- | --- |
+| **Bursts of 49 packets.** A datagram holds 50 packets at an MTU of 60,000, so each full burst of 54 had become two. | Those were 8 of 27 datagrams per viewer-second. On 40 machines, 6,547 a second became 5,600. The first attempt, 50 packets, gained nothing, because the Status then left alone. |
+| **One datagram for successive requests to a seeder.** With round trips of 620 to 890 ms, 38 of a viewer's 57 requests a second follow another to the same seeder. | A machine that had lost a core sent about 12,000 datagrams a second before, and about 5,000 after, on other machines. |
+| **Aligned polls, and 16 ms for viewers.** | With 16 ms for all, a machine's 1.12 busy cores became 0.95, from sampled ticks. Alignment was not measured alone. Seeders stay at 8 ms: at 16, a machine had 9% more datagrams. At 28 ms, most machines skipped. |
+| **Seeders advertise the machine's load.** | The seeders of a saturated machine sent 1 to 46 MB/s instead of 36 to 96. Viewers leave at a few percent a second, which is too slow for a sudden loss of CPU time. |
+| **Links that absorb a late process.** | See below. |
+
+The estimate that `seed` uses would not have served, by its code: it counts at most nine times the thread's own time, which is 0.45 here, and so less than the seeder's committed share of its cap. `lab` sets a minimum of the
+advertised utilization instead, which refuses no viewer. `seed` is unchanged, because no viewers depend on its machine.
+
+## Links that absorb a late process
+
+A viewer's link delayed a packet from the moment at which the process read it. After a late poll, all waiting bursts therefore entered the emulated queue together and reached the viewer with one time, and its
+requests left late. The viewer saw a link that no scenario describes, and answered with more requests.
+
+Real processes on a busy machine: 200 viewers with test day's links, whose process is stopped and continued for random periods, with the means below. One run each, of about 4,930 viewer-segments, with
+the three versions side by side. Figures are skips, and the overhead.
+
+| stopped, running | as before | kernel timestamps, and each packet with its own time | and the whole round trip inbound (kept) |
+| --- | --- | --- | --- |
+| 30 ms, 15 ms | 4, 14% | 0, 16% | 0, 12% |
+| 15 ms, 5 ms | 0, 14% | 0, 15% | 0, 13% |
+| 12 ms, 2 ms | 1,147, 29% | 0, 15% | 0, 12% |
+| 30 ms, 5 ms | 2,003, 58% | 1,394, 57% | 0, 13% |
+| 60 ms, 10 ms | 2,571, 99% | 2,322, 86% | 1,185, 35% |
+
+This improves the emulation, not the viewer: a `watch` process that is stopped in this way gains nothing. Moving the outbound delay to the inbound direction keeps each round trip, and shifts all that the viewer
+does by half of one, toward the checker's deadlines. It applies only with several hosts, so `lab` on one machine still compares with `sim`.
+
+Two options were rejected without a trial. Counting the delay from the sender's clock would also hide the real network's queue, which test day is meant to include. A higher priority for the viewers
+would take CPU time from the machine's tunnel, which is not the test's to schedule.

@@ -158,7 +158,7 @@ Commit d6ecb9bf, with its defaults, once: 100 machines of 2 cores, 19,600 viewer
   worst machines used 0.07 to 0.19 cores, where healthy ones used about 0.14.
 - The worst machine's records had 92 kB, and the next 59 kB. Its viewers had changed senders 7,000 times, which the overload on one machine, with 12 seeders to choose from, had not shown.
 
-What to try before 1,000 machines, none of it tested:
+What was proposed next:
 
 1. `lab`'s seeders do not read the machine's CPU load, as `seed` does in `serving_threads.cpp`. With it, those of a saturated machine would grant less, and the pool is only at 75%. Sending
    is about half of a machine's network work.
@@ -167,18 +167,98 @@ What to try before 1,000 machines, none of it tested:
 
 All five runs used 15 core-hours, 12 of them for the 100 machines.
 
-## What the network charges for
+## From 100 machines to 500
 
-Question: is a machine's network CPU time that of its bytes, its datagrams, its wakeups or its peers? Only the real tunnel can answer it. A bare UDP loop on 24 machines,
-with test day's 105 MB/s in each direction, varies one of them at a time.
+[density.md](density.md#what-a-software-network-charges-for) has the changes. Each block below is one set of machines of 2 cores, with its question, and all of its runs in their order.
+No machine was excluded or replaced. Other tenants' load differs between the sets, and from one minute to the next, by more than most changes gain, so **no two rows are a controlled
+comparison of skips**. "Stolen" is the mean time that other tenants took from a machine, in cores. Datagrams are those that a machine received in a second. Both are from 21 to 59 s.
 
-Next question: which of four changes lowers the load and the skips of the slow machines? They are bursts that fit one datagram, aligned polls, longer polls, and seeders that
-advertise their machine's load. Three machines in ten were slow, so 40 are enough to compare them on the same machines.
+A run with "scaled" caps used `--scale`, which keeps the pool at 75 to 80% of its caps. One with "full" caps only lowered the scenario's viewer count, which is easier for the pool.
+All violations are of `recovery`, unless a row says otherwise.
 
-Next question: with those changes and links that absorb a late process, do 100 machines pass with 200 viewers each, and if not, with 120?
+**Which changes lower the slow machines' load?** Three machines in ten had been slow, so 40 suffice. Prototypes, with 200 viewers each.
 
-Next question: do the copies of a request in one datagram end the slow machines' feedback, should seeders poll more often than viewers, and which audience passes on 100 machines?
+| version | stolen | datagrams | skipped, of about 394,000 | violations | machines with skips |
+| --- | --- | --- | --- | --- | --- |
+| As before | 0.26 | 6,547 | 7,916 | 186 | 9 |
+| Bursts of 49 packets | 0.26 | 5,600 | 11,102 | 205 | 9 |
+| and seeders that advertise the machine's load | 0.25 | 5,059 | 4,388 | 108 | 7 |
+| Bursts of 49, and aligned polls every 16 ms | 0.25 | 5,217 | 7,511 | 136 | 11 |
 
-Next question: with stolen time counted twice, so that a contended machine sends less before its worst seconds, do 100 machines pass with 200 or 120 viewers each?
+One machine skipped 2,936 segments with at most 80 ms of queue in its tunnel. Its viewer process was runnable 93% of the time, and ran for 35%. That led to the links that absorb a late process.
 
-Next question, before the one start of 1,000 machines: do the pings keep viewers from starting late above 256 machines, where links are set up on demand? 260 are the fewest that show it.
+**Do 100 machines pass with all of those, and such links?** All processes polled every 16 ms, or every 10 ms with 120 viewers.
+
+| version | viewers each | stolen | datagrams | skipped | violations | machines with skips |
+| --- | --- | --- | --- | --- | --- | --- |
+| As described | 200 | 0.19 | 5,779 | 25,248 of 1,019,939 | 346 | 10 |
+| The advertised load times 1.15 | 200 | 0.21 | 6,034 | 25,087 of 1,019,808 | 413 | 30 |
+| Polls every 28 ms | 200 | 0.24 | 6,652 | 26,576 of 1,018,519 | 559 | 68 |
+| As described | 120, scaled | 0.15 | 3,149 | 600 of 612,692 | 34 | 3 |
+
+In the first row, three machines that lost a whole core had all but 30 of the skips reported by 60 s. Their seeders had almost stopped sending, but their viewers sent up to 60 requests a second each.
+
+**Does one datagram for a request's copies end that, and should seeders poll more often?** Another 100 machines.
+
+| seeders' poll interval | viewers each | stolen | datagrams | skipped | violations | machines with skips |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 ms | 200 | 0.13 | 5,011 | 77 of 1,021,549 | 4 | 4 |
+| 8 ms (kept) | 200 | 0.12 | 4,602 | 861 of 1,022,319 | 43 | 1 |
+| 8 ms | 120, scaled | 0.14 | 2,980 | 10 of 612,980 | 1 | 1 |
+| 8 ms | 80, scaled | 0.09 | 2,088 | **0 of 408,868** | 0 | 0 |
+
+**Does it help to count stolen time twice, so that a machine sends less before its worst seconds?** Another 100. It was rejected.
+
+| viewers each | stolen | datagrams | skipped | violations | machines with skips |
+| --- | --- | --- | --- | --- | --- |
+| 200 | 0.32 | 6,802 | 32,612 of 1,016,614 | 1,194 | 98 |
+| 200 | 0.30 | 6,358 | 14,976 of 1,017,009 | 505 | 96 |
+| 120, scaled | 0.24 | 3,597 | 55 of 609,784 | 3 | 4 |
+
+A quarter of the machines had a load of 0.9 or more by that measure. The pool has no such reserve, and after the takeover viewers skipped on healthy machines too. These machines were also
+busier than the previous ones, so the rule is the likely cause, not a proven one.
+
+**Do the pings keep viewers from starting late above 256 machines?** 260, with the changes of 8439c718 and 4 cores for each publisher. No pair of machines lacked contact at the start.
+
+| viewers each | stolen | datagrams | skipped | violations | machines with skips |
+| --- | --- | --- | --- | --- | --- |
+| 80, scaled | 0.18 | 2,240 | 886 of 1,076,885 | 4 | 4 |
+| 200 | 0.16 | 4,870 | 1,442 of 2,690,966 | 12 | 22 |
+
+One machine had 737 and 720 of those skips. With 80 viewers, other tenants took up to 1.74 of its cores, and its tunnel delayed packets by 2.2 s. The guess that 120 to 140 viewers would leave enough room was wrong.
+
+**Which audience does commit 8439c718 pass on 100 machines?**
+
+| viewers each | stolen | datagrams | skipped | violations | machines with skips |
+| --- | --- | --- | --- | --- | --- |
+| 40, scaled | 0.31 | 1,553 | **0 of 203,940** | 0 | 0 |
+| 40, full caps | 0.28 | 1,162 | **0 of 204,360** | 0 | 0 |
+| 80, full caps | 0.29 | 1,962 | 804 of 409,297 | 12 | 1 |
+
+### 500 machines
+
+The last question was which audience passes on 1,000 machines. **Their start was refused, because at most 500 were available, so test day has not run at full size with this version.** It was not asked for again.
+The planned runs took place on 500 machines, of which the publishers' two had 8 cores: commit 8439c718, 1,494 seeders with full caps, and `--poll-interval-ms 8`. Their order was fixed in advance, because a further command
+costs about as much as a run. The full density was included because it had done no worse than 80 viewers each on 260 machines.
+
+| viewers | each | stolen | skipped | violations | machines with skips | longest delay of a viewer process |
+| --- | --- | --- | --- | --- | --- | --- |
+| 19,920 | 40 | 0.14 | **2 of 1,041,335: passed** | 0 | 1 | 883 ms |
+| 9,960 | 20 | 0.12 | **0 of 520,097: passed** | 0 | 0 | 876 ms |
+| 39,840 | 80 | 0.14 | 1,803 of 2,083,431 | 9 `recovery`, 57 `deadline` | 3 | 1,341 ms |
+| 99,600 | 200 | 0.33 | 113,870 of 5,184,340 | 441 `recovery`, 709 `deadline` | 277 | 3,839 ms |
+
+- Every pair of machines had contact before each start, and all viewers started in the first three runs. In the last, 146 never did. All records were collected, in two groups, and the largest had 98 kB.
+- With 80 viewers each, two machines had 1,794 of the skips. Other tenants took 1.3 and 1.05 of their cores on average, and nearly both in some seconds.
+- The report lists ten `deadline` violations of each run. All are skips that were reported 1.1 to 1.5 s late. The others were not examined.
+- With 200 each, the stolen time was twice that of the run before, at 400 Gbit/s in all. Machines of the test probably share hosts, and so take time from each other. That could not be observed.
+
+| stolen cores, with 200 viewers each | machines | with skips by 60 s | their skips |
+| --- | --- | --- | --- |
+| under 0.3 | 214 | 56 | 1,712 |
+| 0.3 to 0.6 | 263 | 201 | 33,596 |
+| over 0.6 | 21 | 20 | 58,967 |
+
+What remains in the product: once a machine's queue makes the round trip long, its viewers use short ranges and copies, which more than double their datagrams and keep the queue long. Nothing bounds that yet.
+
+The 24 runs of this section and the measurement of the network used 395 core-hours, 230 of them for the 500 machines.
