@@ -63,3 +63,14 @@ About 550 ms are the viewer's handshakes and first download. Opening the MediaSo
 Creating the caption parsers only at their first bytes was timed alternately, in runs of 6 visits: 772 and 769 ms without it, 838 and 773 ms with it. The step that it shortens went from
 about 10 to 8 ms, so it was not kept. The final run of 20 visits had a median of 812 ms. **So the page is at the 0.8 s target, and meets it or not by the machine's load.** One further
 run never finished its visits, shortly before another took 3 to 7 s for each at a load average of 75. Its cause was not traced, and it did not recur in 56 visits.
+
+## A picture that stepped back when an audio track was added
+
+The player replaces its `MediaSource` when a later segment brings audio. A test of that failed twice in five runs of the suite, with picture times such as 0.08, 0.12, 0, 0.16.
+Chromium starts a new element at a buffered keyframe within 1 s of position 0, before the player can seek. Runs of Chromium, three at a time on one core:
+
+| when and where the new element starts | runs in which a picture stepped back |
+| --- | --- |
+| at once, at the position | 1 of 25 |
+| not during a seek or from such a keyframe, unless the audio is due | 3 of 30: the shown picture was ahead of `currentTime`, by under a display interval |
+| and 80 ms after the position, as any other seek (kept) | 0 of 45 |

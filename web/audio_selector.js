@@ -56,8 +56,12 @@ export class AudioSelector {
    * @param {number} position
    */
   hasAudio(position) {
-    return [position, Infinity].some((time) => (
-      this.#timeline.findSegment(time)?.tracks.some((track) => isPlayable(track) || !track.is_active)));
+    return this.hasAudioAt(position) || this.hasAudioAt(Infinity);
+  }
+
+  /** @param {number} time */
+  hasAudioAt(time) {
+    return this.#timeline.findSegment(time)?.tracks.some((track) => isPlayable(track) || !track.is_active) ?? false;
   }
 
   /**

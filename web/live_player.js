@@ -10,7 +10,7 @@ import { AudioSelector } from './audio_selector.js';
 import { CaptionDecoder } from './caption_decoder.js';
 import { CaptionTracks } from './caption_tracks.js';
 import { ListenerSet } from './listener_set.js';
-import { MediaTimeline, findLaterIndex } from './media_timeline.js';
+import { MediaTimeline, findLaterIndex, MIN_LEAD_IN_TIME } from './media_timeline.js';
 import { MediaWriter } from './media_writer.js';
 import { PresentationClock } from './presentation_clock.js';
 import { RateController } from './rate_controller.js';
@@ -300,6 +300,13 @@ export class LivePlayer {
     return hasVideo === this.#writer.tracks.hasVideo && (!hasAudio || this.#writer.tracks.hasAudio);
   }
 
+  // A new MediaSource would show an earlier picture during a seek, and also if its keyframe precedes MIN_LEAD_IN_TIME.
+  #canDeferAudioTrack() {
+    const keyframe = this.#timeline.findKeyframe(this.#position);
+    return this.#writer.tracks.hasVideo && this.#timeline.hasVideo(this.#position) && !this.#audioSelector.hasAudioAt(this.#position) &&
+      (this.#writer.isSeeking || keyframe?.decode_time < MIN_LEAD_IN_TIME);
+  }
+
   #startWriter() {
     this.#destroyWriter();
     const tracks = this.#selectTracks();
@@ -416,7 +423,11 @@ export class LivePlayer {
     const isBehind = this.isReplaying ? this.#position < timeline.start - MAX_LATENESS :
       lateness > (this.#isJoining ? MAX_JOIN_LATENESS : MAX_LATENESS) && !this.#writer.isSeeking;
     if (isBehind) return this.#seekTo(this.isReplaying ? timeline.start : Infinity);
-    if (!this.#hasRightTracks()) return this.#startWriter();
+    if (!this.#hasRightTracks() && !this.#canDeferAudioTrack()) {
+      // The picture can be ahead of the position by a display interval, and must not step back.
+      this.#position = Math.max(this.#position, Math.min(this.#position + SEEK_DURATION, timeline.playableEnd));
+      return this.#startWriter();
+    }
 
     this.#isJoining &&= this.#livePosition - this.#position > SEEK_DURATION;
     if (this.isReplaying || (this.#isJoining && this.#livePosition > timeline.end)) this.#rateController.resetRate();

@@ -17,7 +17,7 @@ const MAX_VIDEO_PAUSE = 1.5;
 export const LEAD_IN_DURATION = 0.005;
 // While its first seek is pending, Chromium shows the first buffered picture if that is within 1 s of position 0
 // (kSeekToStartFudgeRoom). So a keyframe with a lead-in is not decoded before this time.
-const MIN_LEAD_IN_TIME = 1.01;
+export const MIN_LEAD_IN_TIME = 1.01;
 
 /**
  * Returns the index of the first of the ordered `items` that is later than `time`.
