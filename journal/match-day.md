@@ -1,6 +1,6 @@
 # The simulated match day
 
-`scenarios/match_day_1m.toml` has the full size. It has not been run at that size. All figures are simulated.
+`scenarios/match_day_1m.toml` has the full size. All figures are simulated.
 
 ## Calibration
 
@@ -22,5 +22,43 @@ On the match's links, the model charged a WebTransport viewer 776 us per second 
 about 4 s after it. Those skips were not traced. Three viewers on traced links never started after their switch, in the last two runs. The one that was examined kept its dead senders, which
 matches a fault that was fixed afterwards: a buffering link hid their silence.
 
-`match_1m` needed 76 GiB for a million viewers of one stream. This scenario has 32 million viewer-seconds at about 0.8 ms each, which is 7 core-hours on a busy machine. The windows of 50 streams
-and their 12,000 replicas add memory that was measured only with 24 seeders, as about 2 GiB. The memory per viewer was not reduced.
+## Rehearsals
+
+These use the generated trace, on which an ideal receiver skips nothing. `recovery` counts one violation for each failed sender of a viewer.
+
+| viewers, seeders, streams | build | steady links: skipped | traced links | `recovery` |
+| --- | --- | --- | --- | --- |
+| 10,000, 24, 50 | b419e5e7 | 9 of 267,060 | 16 of 67,956 | 0 |
+| 6,000, 24, 6 | b419e5e7 | 7 of 161,523 | 11 of 40,913 | 0 |
+| The same | without [the skips of predicted segments](fading-links.md#segments-that-were-never-skipped) | 2 | 3 | 0 |
+| 100,000, 240, 50 | 43f2cde7 | 2,996 of 2,655,379 | 497 of 677,231 | 1,664 |
+| 30,000, 240, 6 | f63af626 | 135 of 801,596 | 64 of 205,117 | 60 |
+
+I expected the run of 100,000 to predict the full size. It did not: the replicas take 0.24 of a core at any size, which was 30% of its seeders, so the loss of a site overloaded the pool for 5 s.
+The run of 30,000 showed [three faults](site-loss.md#handshakes-in-the-cpu-estimate-and-a-site-of-60-seeders) that were then fixed.
+
+A viewer took about 117 KiB, which would not have fitted 126 GiB of memory with any margin. By `heaptrack`, its candidates take 26 kB, its paths and jobs 25, and the simulator's queue of arrivals 16.
+Freeing that queue's message buffers saved 8 kB for 1% more CPU time. jemalloc, tcmalloc and mimalloc took 4 to 13% more memory than glibc's allocator, and 3% less CPU time.
+
+## The full size
+
+Commit bc77d482 and seed 7201, once: 112 GiB, 7.7 core-hours, and 21 minutes on 25 threads. **It misses the target.**
+
+| measure | result | target |
+| --- | --- | --- |
+| Skipped on steady links | 2,814 of 26,863,473 (1.0e-4) | 1e-6 |
+| Skipped on traced links | 3,552 of 6,836,116 (5.2e-4) | 1e-4 |
+| Violations | 514 of `recovery`, and no other | 0 |
+| Viewers that had not started when the stream ended | 26 | 0 |
+| First segment after a switch, median and p99, on all links | 1.6 and 4.5 s | 2 s at p99, on good links |
+| Copies of a stream for each site | 3.03 | about 3 |
+
+- **The loss of the site causes nearly all of it.** Only 204 skips, on all links, have deadlines before it. 5,206 of the 6,366 have deadlines from 33 to 36 s.
+- **The remaining seeders' CPUs are full for 4 s**, although they need only 65% afterwards. 250,000 viewers change their senders, and 90% of them pay four or more handshakes. By calculation
+  that is 0.4 s of all remaining cores, and the backlog of those viewers and the crowd's preroll add to it. Which of the three matters most was not measured.
+- 2,182 of the steady links' skips are `not_started`, which counts a start that takes over 5 s. The smallest stream, which the crowd moves to, has 3,624 of all skips. In the one such viewer that I traced in a rehearsal,
+  2.5 s went to preroll that was already stale when its new senders answered. The 26 that never started were not traced; a rehearsal had such viewers too.
+- A quarter of the traffic came from remote sites. The failed site's viewers explain about 11 points of that.
+
+Not tried: dropping preroll in a pool that lacks CPU time, TLS session resumption across seeders, and more spare capacity. The confirmation on real processes is `fifty_streams` with 345 native
+viewers, and the audit's [site loss](promise-check.md) with the production commands. Neither saturates a seeder's CPU.
