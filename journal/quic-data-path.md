@@ -119,6 +119,32 @@ Chromium's 2,290 and 1,615 are 48% of it, against a target of 70%. Six paced see
 A session takes 4.9 kB of heap in the tunnel, or 11 kB with OpenSSL's contexts. In `bench/joins.py`, 200, 600 and 1,200 joins added 8.4, 11.5 and 16.2 MB of resident memory, which is 7.8 kB for each further join.
 I first blamed that benchmark's mean of 13 kB on aligned allocations. Without the alignment it was the same.
 
+## Figures of version 0.4.0
+
+docs/performance.md has the figures of bc77d482, from a Zen 3 virtual machine that ran nothing else. The targets are missed, except for native viewers on clean links.
+
+| target | measured |
+| --- | --- |
+| WebTransport on the match's links: 2.5 times 8cdb8fd | 1.28, against 1.8 on Emerald Rapids |
+| Chromium against nginx: 1.5 times on clean links, and 2 on the match's | 1.29 and 1.21 |
+| WebSocket: as many as nginx | 0.96 and 0.93, with overlapping ranges; 0.38% skipped on the match's links, against 0.08% |
+| Native viewers lose at most 4.5% | 3.9% on clean links, which meets it, and 5.6% on the match's |
+
+I had expected a quiet machine to raise the ratio of 1.8. It fell instead, on another processor. Zen 3 lacks AVX-512, so intel-ipsec-mb uses its 128-bit code there, and all profiling
+had been done on Emerald Rapids. User time fell from 0.73 to 0.47 ms per viewer-second on the match's links, and the rest only from 0.71 to 0.66. Zen 3 was not profiled. A cipher with 256-bit VAES is the first thing to try.
+
+A first series, of 052c8390, was spoiled: after its first run, the machine's cores waited for the host for 314 to 809 s per run. The later series record the stolen time of each measurement, which was at most 5 s.
+
+| viewers per core, and the share skipped | 8cdb8fd | 052c8390 |
+| --- | --- | --- |
+| WebTransport, clean | 816, 0%; 442, 50%; 544, 24% | 987, 0%; 675, 35%; 878, 3% |
+| WebTransport, match | 663, 0.5%; 417, 47%; 411, 46% | 976, 0%; 501, 42%; 694, 8% |
+| Native, clean | 7,383, 0%; 3,059, 49%; 4,650, 10% | 6,177, 0%; 3,550, 27%; 4,977, 0% |
+| Native, match | 5,631, 0%; 1,841, 63%; 2,614, 38% | 2,818, 19%; 3,636, 0%; 3,518, 0.2% |
+
+Without stolen time, a series with 5,000, 5,155 and 6,148 native viewers gave 7,160, 8,540 and 7,057, and its last run skipped 10% with the core 78% busy. Three more runs of each version with 6,148
+skipped nothing. The reasons of those skips had not been saved. The baseline e894853 produced no executable on that machine, and its build's log had not been saved either, so it was not measured again.
+
 ## Native viewers
 
 A profile showed cache misses in `receive_request` that 8cdb8fd does not have. Wire version 4 had moved the connection ID, and `prefetch_connections` still read the old offset, so it prefetched nothing.

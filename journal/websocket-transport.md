@@ -193,6 +193,15 @@ saves as many packets: 92 received with 250 viewers, against 97 with seven. It t
 against 3,718 without turns, so that link's limit now applies to the mean of three seeds. The test's other link played 3,961 against 3,953 over 32 seeds. It keeps its one seed,
 although a quarter of the others miss the limit without turns too.
 
+The turn's own gain, at bc77d482 on an idle Zen 3 machine, in three alternating runs:
+
+| links | turns of one part | turns of four | packets received | skipped |
+| --- | --- | --- | --- | --- |
+| Clean | 741, 807 and 1,009 viewers per core | 920, 965 and 1,184 | 178 and 106 | 0 of 37,739 and 0 of 44,276 |
+| Match | 617, 626 and 562 | 607, 651 and 675 | 148 and 131 | 73 of 28,425 and 79 of 28,394 |
+
+That is 20% on clean links, and about 5%, within the noise, on the match's. Three quarters of the skips there had the reason `congestion`, although each link has at least 12 Mbit/s. They were not traced.
+
 ## The audit of switches
 
 `browser_switches` reported that Firefox missed 1.3 s, and eight `recovery` violations. Both were the checker's errors. It counted a viewer's 5 s
