@@ -411,3 +411,38 @@ their cores ran at low priority: 148 passed, and 22 did not. Those that could no
 | `browser_misses_only_live_bootstrap_seeder` | Product defect, a known issue: Chromium limits failed handshakes. | Fails, twice. |
 | `udp_loss_of_16_packets_unreported` | Product limit: plain UDP cannot show that loss, and the input is marked as unverified. | Fails. |
 | `srt_close_loses_last_media` | Documented limit: ffmpeg exits without sending its last frames unless its URL has `linger`. That cause was not traced in this run. | Fails with 248 of 250 frames; the original bug lost about 50. |
+
+### The final code
+
+The executable of bc77d482 and the page of d7c90751 ran all 95 scenarios once, with seed 601 and the audit of bc775b82, on six cores. A large simulation and then
+CI used the machine's other cores. The verdict is **`FAIL`, 92 of 95**. The recorded viewers played 37,203 segments through 162 takeovers, and none got wrong, repeated or unreported media.
+
+| scenario | result |
+| --- | --- |
+| `websocket_overload` | `FAIL`: the WebSocket viewer at 5% and 150 ms skipped one segment 1.5 s after a crowd had joined, beside a CPU wait of 57 ms. The same viewer did so at the same time with seed 506, so it is probably the product: two of four runs. It has no expected failure. |
+| `browser_site_loss` | `FAIL`: 4 s of preroll after a switch during a site's loss, as with seed 508. docs/startup.md now says so, and the check still has 3 s. |
+| `browser_switches` | `INCONCLUSIVE`: no violation, but the mutation `skip_after_failure_and_switch` went undetected. Probably the first seeder that was killed served no recorded viewer; that was not traced. The other 116 mutations were detected. |
+
+Four expected failures showed: the late return of the only publisher, a browser's slow reconnection, WebSocket after a change of its link, and the wide bounds with two encoders.
+
+| check | violations | items |
+| --- | --- | --- |
+| `integrity` | 0 | 49,588 |
+| `deadline` | 0 | 36,504 |
+| `replication`, `sites` | 0 | 8,307, 342 |
+| `upload_cap` | 0 | 3,667 |
+| `live_edge` | 0 | 36,961 |
+| `recovery` | 0 | 698 |
+| `continuity` | **1** | 37,511 |
+| `gap_reports`, `gap_bounds` | 0 | 36,411 each |
+| `browser_frames`, `screen` | 0 | 6,468, 8,004 |
+| `preroll` | **1** | 64 |
+| `hls_content`, `hls_delay`, `hls_playback` | 0 | 1,202, 286, 16 |
+
+The other 18 checks had no violation. The counts exclude the expected failures.
+
+Of the 170 reproductions, 165 passed from the adapted copy, 16 at a time on ten cores. Four are as in the table above: the Chromium defect, the two limits, and the missing Firefox 140.
+`loss_step_skips_behind_short_seeder_queues` skipped 815 of 11,628 segments there. On three cores at a high priority it skipped 0 of 11,693, and b419e5e7 beside it 0 of 11,695, so that was the machine.
+
+The seven that need idle cores ran beside CI, and **six have no valid result**. `revocations_stall_seeders` passed. Five refused to run, because their cores were busier than they require.
+`large_pool_does_not_recover_from_a_restart` failed, but its cores were 99% busy before the restart, so that shows neither a defect nor its absence.
