@@ -439,7 +439,7 @@ Four expected failures showed: the late return of the only publisher, a browser'
 | `preroll` | **1** | 64 |
 | `hls_content`, `hls_delay`, `hls_playback` | 0 | 1,202, 286, 16 |
 
-The other 18 checks had no violation. The counts exclude the expected failures.
+The other 17 checks had no violation. The counts exclude the expected failures.
 
 Of the 170 reproductions, 165 passed from the adapted copy, 16 at a time on ten cores. Four are as in the table above: the Chromium defect, the two limits, and the missing Firefox 140.
 `loss_step_skips_behind_short_seeder_queues` skipped 815 of 11,628 segments there. On three cores at a high priority it skipped 0 of 11,693, and b419e5e7 beside it 0 of 11,695, so that was the machine.
