@@ -34,6 +34,7 @@ class Playout {
   // At a join. It has no effect on a viewer that has switched, resumes a recording or has no paced player.
   void allow_join_lead(TimePoint now);
   void add_welcome(TimePoint now, const Welcome& welcome) { start_selector_.add_welcome(now, welcome); }
+  void record_stream_absence(TimePoint now) { start_selector_.record_stream_absence(now); }
   void add_offer(const ConnectionOffer& offer) { reporter_.add_welcome_clock(offer.hello_time, offer.clock); }
   // Takes the newest segment that a sender announces.
   void add_edge(TimePoint now, const SegmentDescriptor& edge);

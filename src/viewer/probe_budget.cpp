@@ -13,6 +13,8 @@ constexpr int kMaxJoinProbeCount = 12;
 constexpr int kBusyPoolProbeCount = 6;
 constexpr DataSize kProbeSize = kMaxIpPacketSize;
 constexpr Duration kOverloadWindow = 10s;
+// Without a connection, only a probe finds a stream that has begun, and its first segment is due within a live delay.
+constexpr Duration kStreamPollInterval = 500ms;
 
 // Returns how many of `count` probes `bucket` holds, and removes those.
 int take_tokens(TimePoint now, TokenBucket& bucket, int count, int max_count, Duration refill_interval) {
@@ -32,7 +34,9 @@ int ProbeBudget::take_probes(TimePoint now, int count, Duration search_duration)
   const int max_join_count = std::clamp(candidate_count, kMinJoinProbeCount, kMaxJoinProbeCount);
   if (senders_.get_contact().get_contact_time() == kDistantPast) {
     // An overloaded seeder drops Hellos, so silence is a reason to back off too.
-    const Duration interval = scale_duration(std::clamp<Duration>(search_duration / 2, 100ms, kMaxRetryDelay),
+    const Duration silence = now - senders_.get_contact().get_absence_time();
+    const Duration backoff = std::min(search_duration / 2, std::max(silence / 8, kStreamPollInterval));
+    const Duration interval = scale_duration(std::clamp<Duration>(backoff, 100ms, kMaxRetryDelay),
                                              1 / senders_.get_pool().get_candidates().front().tie_break);
     const int taken_count = take_tokens(now, first_contact_bucket_, count, kFirstContactProbeCount, interval);
     take_tokens(now, joining_bucket_, taken_count, kMaxJoinProbeCount, 1s);

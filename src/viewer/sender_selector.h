@@ -20,6 +20,7 @@ class SenderSelector {
     next_timeout_ = now;
   }
   void add_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome);
+  void record_stream_absence(TimePoint now) { senders_.get_contact().record_stream_absence(now); }
   // `is_playing` is whether the viewer has played a segment. Until then it yields to others when the pool is full.
   // `has_playout_begun` is whether a segment that it misses counts as skipped.
   void update_senders(TimePoint now, bool is_playing, bool has_playout_begun);
@@ -29,10 +30,12 @@ class SenderSelector {
   [[nodiscard]] CandidatePool& get_pool() { return senders_.get_pool(); }
   [[nodiscard]] const CandidatePool& get_pool() const { return senders_.get_pool(); }
   [[nodiscard]] int get_candidate_count() const { return senders_.get_pool().get_candidate_count(); }
-  // When a seeder last answered, or kDistantPast.
   [[nodiscard]] bool is_waiting() const { return admission_.is_waiting(); }
   [[nodiscard]] bool lacks_capacity() const { return admission_.lacks_capacity(); }
+  // When a seeder last answered, or kDistantPast.
   [[nodiscard]] TimePoint get_contact_time() const { return senders_.get_contact().get_contact_time(); }
+  // The same for the answer that a seeder does not carry the stream.
+  [[nodiscard]] TimePoint get_absence_time() const { return senders_.get_contact().get_absence_time(); }
 
  private:
   void add_emergency_sender(TimePoint now, const SenderRanking& ranking);

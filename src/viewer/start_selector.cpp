@@ -29,16 +29,30 @@ bool has_insufficient_grants(const FetchState& state) {
   return state.policy.grants && total_rate < state.subscription.profile.get_rate() * kMinAdmissionGrantRatio;
 }
 
+// The time since the publication of the newest commit of `welcome`, or 0 if that is unknown.
+Duration compute_commit_age(const Welcome& welcome) {
+  const std::optional<Commit>& commit = welcome.newest_commit;
+  if (!commit || !is_plausible_reading(welcome.clock) || welcome.clock.epoch != commit->descriptor.epoch) return 0s;
+  const StreamTime publish_time = commit->descriptor.ingest_time + commit->ingest_duration + commit->commit_delay;
+  return std::max<Duration>(welcome.clock.time - publish_time, 0s);
+}
+
 }  // namespace
 
 void StartSelector::add_welcome(TimePoint now, const Welcome& welcome) {
   const std::optional<Commit>& newest_commit = welcome.newest_commit;
-  if (welcome_time_ == kNever && newest_commit) {
-    initial_commit_ = *newest_commit;
-    const StreamTime publish_time =
-        newest_commit->descriptor.ingest_time + newest_commit->ingest_duration + newest_commit->commit_delay;
-    if (is_plausible_reading(welcome.clock) && welcome.clock.epoch == newest_commit->descriptor.epoch)
-      initial_commit_age_ = std::max<Duration>(welcome.clock.time - publish_time, 0s);
+  if (welcome_time_ == kNever) {
+    const Duration commit_age = compute_commit_age(welcome);
+    // A seeder that has just started, or that lacks the memory, does not carry a running stream either.
+    const bool precedes_absence =
+        newest_commit ? now - commit_age - newest_commit->get_end_position() + kMaxFirstCommitDelay < absence_time_
+                      : absence_time_ == kNever;
+    if (!precedes_absence) {
+      welcome_time_ = waiting_time_ = absence_time_;
+    } else if (newest_commit) {
+      initial_commit_ = *newest_commit;
+      initial_commit_age_ = commit_age;
+    }
   }
   welcome_time_ = std::min(welcome_time_, now);
   if (waiting_time_ != kNever) return;

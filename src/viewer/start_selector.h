@@ -18,6 +18,9 @@ class StartSelector {
   StartSelector(const DeadlineSchedule& schedule, ViewerFetcher& fetcher) : schedule_(schedule), fetcher_(fetcher) {}
 
   void add_welcome(TimePoint now, const Welcome& welcome);
+  // A seeder does not carry the stream. That counts like a Welcome without a commit, unless the first Welcome refutes
+  // it.
+  void record_stream_absence(TimePoint now) { absence_time_ = std::min(absence_time_, now); }
   void add_commit(const Commit& commit);
   // The stream's origin, if the viewer was connected before that was published. `newest` is the newest segment that is
   // known to exist.
@@ -50,6 +53,7 @@ class StartSelector {
   Duration initial_commit_age_{};             // Since its publication, at that Welcome.
   SegmentNumber open_timeline_ = UINT64_MAX;  // The first other one that the viewer has seen before its end.
   std::optional<SegmentNumber> missed_end_;
+  TimePoint absence_time_ = kNever;              // Of the first record_stream_absence.
   TimePoint welcome_time_ = kNever;              // Of the first Welcome.
   TimePoint selection_time_ = kDistantPast;      // Of a first segment that was already published.
   TimePoint waiting_time_ = kNever;              // Of the first Welcome without a running stream.

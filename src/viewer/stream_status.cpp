@@ -45,12 +45,13 @@ StreamStatus StreamStatusTracker::update_status(TimePoint now, const ViewerStati
   if (now - play_time_ <= kPlayTimeout) return {kPlaying};
   if (statistics.is_waiting) waiting_time_ = now;
   if (now - waiting_time_ <= kSilenceTimeout) return {kPoolFull};  // Also during a retry, which may fail.
-  const bool has_contact = now - statistics.contact_time <= kSilenceTimeout;
+  const TimePoint answer_time = std::max(statistics.contact_time, statistics.absence_time);
+  const bool has_contact = now - answer_time <= kSilenceTimeout;
   if (has_contact && now - publication_time_ <= kSilenceTimeout) return diagnose_missing_segments(now, statistics);
   if (has_ended_ && has_contact) return {kEnded};
   if (now - start_time_ <= kSilenceTimeout) return {kConnecting};
   // Only a seeder that answers well after the last commit shows that the source is at fault.
-  if (!has_contact || statistics.contact_time - publication_time_ < kPlayTimeout) return {kNoSeeder};
+  if (!has_contact || answer_time - publication_time_ < kPlayTimeout) return {kNoSeeder};
   return {newest_segment_ == 0 && !statistics.has_stream_started ? kNotStarted : kSourceStopped};
 }
 

@@ -10,6 +10,8 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kIsolationTimeout = 1s;
+// A viewer asks for a stream that the seeders do not carry once a second.
+constexpr Duration kAbsenceIsolationTimeout = 2500ms;
 constexpr Duration kContactWarningDelay = 3s;
 constexpr Duration kContactWarningInterval = 30s;
 // Longer than the interval of routine probes, so that it adds none in a large pool.
@@ -194,8 +196,12 @@ void Viewer::finish_viewer(TimePoint now, std::string error) {
   output_.emit_event(FinishedEvent{std::move(error)});
 }
 
-// A waiting viewer asks rarely, and a full seeder answers only some Hellos.
 bool Viewer::is_isolated(TimePoint now) const {
+  return lacks_contact(now) && now - selector_.get_absence_time() >= kAbsenceIsolationTimeout;
+}
+
+// A waiting viewer asks rarely, and a full seeder answers only some Hellos.
+bool Viewer::lacks_contact(TimePoint now) const {
   return !is_idle_ &&
          now - selector_.get_contact_time() >= (selector_.is_waiting() ? 5 * kMaxRetryDelay : kIsolationTimeout);
 }
@@ -227,12 +233,12 @@ void Viewer::check_contact(TimePoint now) {
   if (const auto error = refusals_.find_final_refusal(now, contact_time, selector_.get_candidate_count()))
     return finish_viewer(now, *error);
 
-  if (warning_time_ == kNever || !is_isolated(now)) warning_time_ = now + kContactWarningDelay;
+  if (warning_time_ == kNever || !lacks_contact(now)) warning_time_ = now + kContactWarningDelay;
   if (now < warning_time_) return;
   warning_time_ = now + kContactWarningInterval;
   if (!refusals_.get_message().empty()) {
-    return output_.emit_event(
-        LogEvent{LogEvent::Level::kWarning, refusals_.get_message() + "; no other seeder answers; retrying"});
+    const char* action = is_isolated(now) ? "; no other seeder answers; retrying" : "; waiting for the stream";
+    return output_.emit_event(LogEvent{LogEvent::Level::kWarning, refusals_.get_message() + action});
   }
   std::vector<std::string> addresses;
   for (const Candidate& candidate : selector_.get_pool().get_candidates()) {
@@ -273,7 +279,11 @@ void Viewer::handle_welcome(TimePoint now, const ConnectionOffer& offer, const W
 }
 
 void Viewer::handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) {
-  if (refusal.reason == Refusal::Reason::kUnknownStream) fetcher_.get_quality_meter().record_stream_state(false);
+  if (refusal.reason == Refusal::Reason::kUnknownStream) {
+    fetcher_.get_quality_meter().record_stream_state(false);
+    selector_.record_stream_absence(now);
+    playout_->record_stream_absence(now);
+  }
   refusals_.add_refusal(now, source, refusal);
 }
 
@@ -296,6 +306,7 @@ ViewerStatistics Viewer::get_statistics() const {
                               .corrupt_packet_count = counts.corrupt,
                               .playout_delay = playout_->get_playout_delay(),
                               .contact_time = selector_.get_contact_time(),
+                              .absence_time = selector_.get_absence_time(),
                               .newest_commit = newest_commit_,
                               .reached_end = playout_->get_reached_end(),
                               .is_waiting = selector_.lacks_capacity(),

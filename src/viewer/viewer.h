@@ -74,6 +74,7 @@ struct ViewerStatistics {
   std::uint64_t corrupt_packet_count = 0;
   Duration playout_delay{};               // From the ingest of the last played segment until its player needs it.
   TimePoint contact_time = kDistantPast;  // When a seeder last answered.
+  TimePoint absence_time = kDistantPast;  // When a seeder last refused it because it does not carry the stream.
   Commit newest_commit;
   StreamEnd reached_end;            // The last that the playout has reached, or all zeros.
   bool is_waiting = false;          // For room in a full pool.
@@ -150,6 +151,8 @@ class Viewer : public Node, private FetchObserver {
     return selector_.get_pool().accept_pool_tag(now, source, welcome, selector_.get_contact_time());
   }
   void handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) override;
+  // Whether no seeder that carries the stream has answered recently.
+  [[nodiscard]] bool lacks_contact(TimePoint now) const;
   // Tells the user why no seeder serves the viewer.
   void check_contact(TimePoint now);
   void request_certificate(TimePoint now);

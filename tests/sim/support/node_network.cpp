@@ -131,7 +131,10 @@ void NodeNetwork::Host::emit_event(Event event) {
     observations.renewal_errors.push_back(renewal->error);
   if (const auto* entry = std::get_if<LogEvent>(&event)) observations.log += entry->message + '\n';
   if (const auto* finished = std::get_if<FinishedEvent>(&event)) observations.exit_error = finished->error;
-  observations.skipped_count += std::holds_alternative<SkippedEvent>(event) ? 1 : 0;
+  if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
+    ++observations.skipped_count;
+    observations.skipped_duration += skipped->duration;
+  }
   observations.published_count += std::holds_alternative<PublishedEvent>(event) ? 1 : 0;
 }
 

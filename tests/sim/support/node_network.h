@@ -19,6 +19,7 @@ class NodeNetwork {
   struct Observations {
     std::string played_labels;  // One for each segment.
     int skipped_count = 0;
+    Duration skipped_duration{};
     int published_count = 0;
     std::string log;
     std::vector<StreamListEvent> stream_lists;
@@ -49,6 +50,7 @@ class NodeNetwork {
   // At the end of the publisher's open segment.
   void end_input(int port) { hosts_.at(port).is_input_ending = true; }
   void block_link(int first_port, int second_port) { blocked_links_.insert(std::minmax(first_port, second_port)); }
+  void unblock_link(int first_port, int second_port) { blocked_links_.erase(std::minmax(first_port, second_port)); }
   void advance_time(Duration duration);
 
   [[nodiscard]] TimePoint get_time() const { return now_; }
