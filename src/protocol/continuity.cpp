@@ -166,8 +166,7 @@ Duration estimate_distance(const Commit& played, const Commit& candidate, std::o
 bool begins_next_stream(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step) {
   if (candidate.descriptor.timeline == played.descriptor.timeline) return false;
   if (candidate.history.ended_timeline >= played.descriptor.timeline) return true;
-  if (played.broadcast_id != 0 && candidate.broadcast_id != 0 && played.broadcast_id != candidate.broadcast_id)
-    return true;
+  if (is_other_broadcast(candidate.broadcast_id, played)) return true;
   return begins_after_segment(played, candidate, ingest_step) &&
          (played.flags.is_end_of_stream || (candidate.file_fingerprint != 0 && candidate.run != played.run));
 }

@@ -50,6 +50,12 @@ Transition classify_transition(const Commit& played, const Commit& candidate, st
 // The estimate of that transition's gap. Negative if `candidate` appears to precede the end of `played`.
 Duration estimate_distance(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step);
 
+// Whether a publisher with `broadcast_id` may not continue the stream of `commit`, which then says nothing about its
+// input. One without an ID may continue any stream, and signs that stream's ID if it does.
+constexpr bool is_other_broadcast(BroadcastId broadcast_id, const Commit& commit) {
+  return broadcast_id != 0 && broadcast_id != commit.broadcast_id;
+}
+
 // Whether the whole timeline of `candidate` follows that of `played`, so that its media counts from its start.
 bool begins_next_stream(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step);
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/assert.h"
+#include "protocol/continuity.h"
 
 namespace braidcast {
 namespace {
@@ -25,6 +26,8 @@ constexpr Duration kLearningDelay = kFastHeartbeatInterval + 50ms;
 constexpr Duration kMinDeliveryDuration = 1s;
 // A takeover loads the successor and the pool, whose delays must not cause the next one.
 constexpr Duration kMinEarlyTakeoverInterval = 5s;
+// A standby of the running broadcast has taken over by then. The next broadcast's live input can wait this long.
+constexpr Duration kOtherBroadcastDelay = 1500ms;
 constexpr Duration kMinTakeoverRetryDelay = 30s;
 constexpr Duration kMaxTakeoverRetryDelay = 240s;
 // Separates the epochs of publishers that start in the same microsecond. With kEpochStride it stays below
@@ -59,6 +62,8 @@ const char* describe_epoch_state(EpochState state) {
       return "its own uplink has been too slow";
     case kFollowing:
       return "another publisher is active";
+    case kAwaitingBroadcastEnd:
+      return "a broadcast with another --broadcast-id is running";
     case kAwaitingReturn:
       return "the silent publisher may yet return";
     case kFirstPublisher:
@@ -136,7 +141,10 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   }
   contact_start_time_ = std::min(contact_start_time_, now);
   if (has_new_input) sole_input_start_time_ = std::min(sole_input_start_time_, now);
-  if (is_reported(PublisherActivity::kIngesting)) sole_input_start_time_ = kNever;
+  if (is_reported(PublisherActivity::kIngesting)) {
+    sole_input_start_time_ = kNever;
+    other_input_time_ = now;
+  }
   const bool is_other_confirmed =
       is_reported(PublisherActivity::kIdle) && now - contact_start_time_ >= kStandbyConfirmationDelay;
   const bool has_stream_ended =
@@ -191,6 +199,9 @@ EpochState EpochController::select_state(TimePoint now, const InputState& input,
   if (state_ == kJoinedConcurrentStart) return state_;
   if (now - contact_start_time_ < kLearningDelay) return kLearning;
   if (input.is_in_missed_stream) return kAwaitingInput;
+  if (input.follows_other_broadcast && newest_commit_ && !newest_commit_->flags.is_end_of_stream &&
+      now - other_input_time_ < kOtherBroadcastDelay)
+    return kAwaitingBroadcastEnd;
 
   const auto is_named = [&](StandbyId flags) {
     return registry_.count_standby_reports(config_.standby_id | flags) >= kMinHolderCount;
@@ -300,7 +311,7 @@ void EpochController::restore_checkpoint(TimePoint now, StreamTime stream_time, 
     return;
   const bool is_abandoned =
       !commit.flags.is_end_of_stream && stream_time - commit.descriptor.ingest_time > kMaxResumeDelay;
-  if (is_abandoned && (commit.broadcast_id == 0 || commit.broadcast_id != config_.broadcast_id)) return;
+  if (is_abandoned && (config_.broadcast_id == 0 || is_other_broadcast(config_.broadcast_id, commit))) return;
   if (!is_reported(PublisherActivity::kIdle) && commit.descriptor.epoch >= highest_epoch_ &&
       commit.descriptor.segment > get_newest_commit_segment())
     set_newest_commit(commit);

@@ -29,13 +29,14 @@ struct InputState {
   TimePoint resume_time = kNever;  // The end of the latest stall.
   bool can_pause = false;          // It is a file.
   bool has_ended = false;
-  bool has_same_feed = false;         // It contains published segments.
-  bool is_behind_stream = false;      // It is the same feed, and has yet to reach the end of the newest one.
-  bool has_further_media = false;     // It continues after the newest one.
-  bool can_continue_stream = false;   // It is the same feed, and the stream's next byte can still meet its deadline.
-  bool is_in_missed_stream = false;   // All of it so far belongs to a stream that another has followed.
-  bool is_short = false;              // It has ended with nothing to add, and lacks the end of the stream.
-  SegmentNumber own_predecessor = 0;  // If not 0, the own commit to continue from when it passes a stopped epoch.
+  bool has_same_feed = false;            // It contains published segments.
+  bool is_behind_stream = false;         // It is the same feed, and has yet to reach the end of the newest one.
+  bool has_further_media = false;        // It continues after the newest one.
+  bool can_continue_stream = false;      // It is the same feed, and the stream's next byte can still meet its deadline.
+  bool is_in_missed_stream = false;      // All of it so far belongs to a stream that another has followed.
+  bool is_short = false;                 // It has ended with nothing to add, and lacks the end of the stream.
+  bool follows_other_broadcast = false;  // It may not continue the stream of the newest commit.
+  SegmentNumber own_predecessor = 0;     // If not 0, the own commit to continue from when it passes a stopped epoch.
 
   void record_arrival(TimePoint time) {
     first_arrival_time = std::min(first_arrival_time, time);
@@ -63,6 +64,7 @@ enum class EpochState : std::uint8_t {
   kAwaitingInput,
   kAwaitingUplink,
   kFollowing,
+  kAwaitingBroadcastEnd,
   kAwaitingReturn,
   kFirstPublisher,
   kNamedSuccessor,
@@ -154,6 +156,7 @@ class EpochController {
   TimePoint contact_start_time_ = kNever;       // Since when it has had enough seeders and no epoch.
   TimePoint sole_input_start_time_ = kNever;    // Its first input since the active publisher has had none.
   TimePoint other_active_time_ = kDistantPast;  // When the seeders last reported another publisher.
+  TimePoint other_input_time_ = kDistantPast;   // The same for one with input.
   TimePoint primary_wait_time_ = kDistantPast;  // When it last waited for a primary to start.
   TimePoint primary_wait_start_time_ = kNever;
   TimePoint step_down_time_ = kDistantPast;

@@ -63,6 +63,8 @@ ReadRequest FileCursor::get_read_request(TimePoint now) const {
   const StreamTracker::Record* target = find_target();
   if (is_seeking())
     return {.unpaced_duration = std::max(measure_distance(target->commit).value_or(0s) - kCutTolerance, kCutTolerance)};
+  // No publisher of that broadcast has this file, so all of its rest waits.
+  if (tracker_.follows_other_broadcast()) return {.is_paused = true};
   const std::deque<InputSegment>& segments = buffer_.get_segments();
   const auto has_waited = [&](Duration duration) {
     return std::ranges::any_of(segments, [&](const InputSegment& segment) {

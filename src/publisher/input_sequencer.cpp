@@ -127,12 +127,14 @@ bool InputSequencer::is_file_abandoned(TimePoint now) const {
   if (last == nullptr || last->commit.flags.is_end_of_stream) return false;
   const SegmentDescriptor& descriptor = last->commit.descriptor;
   const Commit& newest = *tracker_.get_newest_commit();
-  const auto is_other_file_after_last = [&](const StreamTracker::Record& record) {
-    return record.commit.file_fingerprint != 0 && record.commit.flags.is_end_of_stream &&
-           record.commit.descriptor.previous_epoch_last_segment == descriptor.segment;
+  const auto is_other_input_after_last = [&](const StreamTracker::Record& record) {
+    const Commit& commit = record.commit;
+    return commit.descriptor.previous_epoch_last_segment == descriptor.segment &&
+           ((commit.file_fingerprint != 0 && commit.flags.is_end_of_stream) ||
+            is_other_broadcast(config_.broadcast_id, commit));
   };
   return (newest.flags.is_end_of_stream || newest.history.ended_timeline >= descriptor.timeline) &&
-         tracker_.find_record(is_other_file_after_last) == nullptr;
+         tracker_.find_record(is_other_input_after_last) == nullptr;
 }
 
 void InputSequencer::feed_pipeline(TimePoint now, bool may_open_segment, bool may_end_stream) {
@@ -355,11 +357,13 @@ void InputSequencer::open_segment(TimePoint now, const InputSegment& segment) {
   // timeline.
   const bool is_late_marker =
       segment.media.empty() && (placement_.junction != Junction::kBreak || placement_.timeline != epoch_);
-  const bool is_late_file = config_.file && time < get_min_ingest_time(now);
+  const bool is_late_file = config_.file && (time < get_min_ingest_time(now) || tracker_.follows_other_broadcast());
   ingest_time_ = std::max(ingest_time_, is_late_marker || is_late_file ? now : time);
   offer_time_ = now;
   fed_size_ = 0;
-  if (placement_.timeline == epoch_ && !config_.is_standby) ranges_.record_stream_start(segment.offset);
+  // Another broadcast has none of the input that has passed meanwhile.
+  if (placement_.timeline == epoch_ && !config_.is_standby)
+    ranges_.record_stream_start(tracker_.follows_other_broadcast() ? 0 : segment.offset);
   placement_.ingest_time = ingest_time_;
   placement_.position = segment.position + position_offset_;
   // The buffer has evicted segments, and with them their gaps.

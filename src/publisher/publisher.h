@@ -152,7 +152,8 @@ class Publisher : public Node {
   [[nodiscard]] SegmentNumber get_epoch() const;
   // Whether the seeders report a publisher with input, and the stream has not ended.
   [[nodiscard]] bool is_stream_running() const;
-  // Outside an epoch: whether its input has ended, matches no commit, and no commit has followed its start.
+  // Outside an epoch: whether its input has ended, matches no commit, and no commit of its broadcast has followed its
+  // start.
   [[nodiscard]] bool is_input_unpublished() const;
   [[nodiscard]] bool awaits_publication(TimePoint now) const;
 

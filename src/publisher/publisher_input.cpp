@@ -104,13 +104,16 @@ void Publisher::add_input_loss(TimePoint now) {
 
 ReadRequest Publisher::get_read_request(TimePoint now) const {
   ReadRequest request = sequencer_.get_read_request(now);
-  request.is_paused = !is_ready() || input_.has_ended || (request.is_paused && get_epoch() == 0);
+  // No epoch begins before the file has been read to the end of a missed stream.
+  const bool may_read = is_ready() || (get_epoch() == 0 && sequencer_.is_within_missed_stream());
+  request.is_paused = !may_read || input_.has_ended || (request.is_paused && get_epoch() == 0);
   return request;
 }
 
 void Publisher::update_input_state(TimePoint now) {
   const StreamTracker& tracker = sequencer_.get_tracker();
   input_.has_same_feed = tracker.has_same_feed();
+  input_.follows_other_broadcast = tracker.follows_other_broadcast();
   input_.is_behind_stream = input_.has_same_feed && !tracker.has_reached_stream();
   input_.is_in_missed_stream =
       sequencer_.is_within_missed_stream() || sequencer_.awaits_history(now) || sequencer_.is_file_abandoned(now);
@@ -144,7 +147,8 @@ void Publisher::update_input_state(TimePoint now) {
 StandbyId Publisher::get_offered_standby_id(TimePoint now) {
   const StreamTracker& tracker = sequencer_.get_tracker();
   const bool has_input = tracker.has_passed_stream() || (input_.is_flowing(now) && !input_.has_ended);
-  if (!has_input || input_.is_in_missed_stream || handover_.is_shutting_down()) return 0;
+  if (!has_input || input_.is_in_missed_stream || tracker.follows_other_broadcast() || handover_.is_shutting_down())
+    return 0;
   const auto has_wrong_delay = [&] {
     const StreamTracker::Record& newest = tracker.get_records().rbegin()->second;
     return newest.lock && !newest.lock->is_exact() && abs(newest.lock->get_latest().lag) > kDatingTolerance &&
@@ -224,8 +228,11 @@ std::pair<InputOutcome, std::string> Publisher::assess_input(bool needs_confirma
     return {InputOutcome::kUnknown,
             fmt::format("no published segment confirms that the stream has {} bytes of the input", unconfirmed_size)};
   }
-  if (!is_stopped && is_input_unpublished())
+  if (!is_stopped && is_input_unpublished()) {
+    if (sequencer_.get_tracker().follows_other_broadcast())
+      return {InputOutcome::kIncomplete, "the input ended before the broadcast with another --broadcast-id did"};
     return {InputOutcome::kUnknown, "no seeder has reported a published segment since the input began"};
+  }
   if (!is_stopped && sequencer_.get_late_size() > 0) {
     return {
         InputOutcome::kLate,
@@ -237,7 +244,7 @@ std::pair<InputOutcome, std::string> Publisher::assess_input(bool needs_confirma
 
 bool Publisher::is_stream_running() const {
   const std::optional<Commit>& commit = epoch_controller_.get_newest_commit();
-  return commit && !commit->flags.is_end_of_stream &&
+  return commit && !commit->flags.is_end_of_stream && !is_other_broadcast(input_config_.broadcast_id, *commit) &&
          registry_.count_activity_reports(PublisherActivity::kIngesting) >= kMinHolderCount;
 }
 
@@ -246,9 +253,16 @@ bool Publisher::is_input_unpublished() const {
   const Commit* commit = tracker.get_newest_commit();
   // A stream that has ended between the start of the process and the first read may have all of the input.
   if (commit != nullptr && commit->flags.is_end_of_stream && tracker.is_concurrent(*commit)) return false;
+  const auto is_own_broadcast = [&](const StreamTracker::Record& record) {
+    return !is_other_broadcast(input_config_.broadcast_id, record.commit);
+  };
+  SegmentNumber newest_segment = epoch_controller_.get_newest_commit_segment();
+  if (tracker.follows_other_broadcast()) {
+    const StreamTracker::Record* record = tracker.find_record(is_own_broadcast);
+    newest_segment = record != nullptr ? record->commit.descriptor.segment : 0;
+  }
   return get_epoch() == 0 && input_.has_ended && input_.first_arrival_time != kNever &&
-         epoch_controller_.get_newest_commit_segment() <= segment_before_input_ && !tracker.has_same_feed() &&
-         !sequencer_.is_within_missed_stream();
+         newest_segment <= segment_before_input_ && !tracker.has_same_feed() && !sequencer_.is_within_missed_stream();
 }
 
 bool Publisher::awaits_publication(TimePoint now) const {

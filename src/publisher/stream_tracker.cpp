@@ -52,7 +52,9 @@ void StreamTracker::add_own_commit(const Commit& commit, const Location& locatio
 
 void StreamTracker::join_stream(SegmentNumber highest_epoch, bool follows_process_start) {
   const Commit* commit = get_newest_commit();
-  if (commit != nullptr && (!commit->flags.is_end_of_stream || follows_process_start)) {
+  // The last stream is that of a named broadcast, even if it has ended.
+  const bool is_own_broadcast = commit != nullptr && config_.broadcast_id != 0 && !follows_other_broadcast();
+  if (commit != nullptr && (!commit->flags.is_end_of_stream || follows_process_start || is_own_broadcast)) {
     // A file that another input had replaced before the process started plays from its start.
     const SegmentDescriptor& newest = commit->descriptor;
     first_concurrent_segment_ = std::min(first_concurrent_segment_, config_.file ? newest.segment : newest.timeline);
@@ -302,8 +304,13 @@ bool StreamTracker::may_be_earlier_copy() const {
 }
 
 bool StreamTracker::is_concurrent(const Commit& commit) const {
-  if (config_.broadcast_id != 0 && commit.broadcast_id != config_.broadcast_id) return false;
-  return commit.descriptor.segment >= first_concurrent_segment_ || config_.broadcast_id != 0;
+  if (is_other_broadcast(config_.broadcast_id, commit)) return false;
+  return commit.descriptor.segment >= first_concurrent_segment_ || (config_.broadcast_id != 0 && !config_.file);
+}
+
+bool StreamTracker::follows_other_broadcast() const {
+  const Commit* commit = get_newest_commit();
+  return commit != nullptr && is_other_broadcast(config_.broadcast_id, *commit);
 }
 
 bool StreamTracker::is_looping(SegmentNumber segment) const {

@@ -102,6 +102,8 @@ class StreamTracker {
   [[nodiscard]] bool may_be_earlier_copy() const;
   // Whether the stream of `commit` may have media of this input.
   [[nodiscard]] bool is_concurrent(const Commit& commit) const;
+  // Whether the newest commit is of a broadcast that this publisher may not continue.
+  [[nodiscard]] bool follows_other_broadcast() const;
   // Whether the bytes of `segment` or of an earlier one recur, and no new keyframe has followed those.
   [[nodiscard]] bool is_looping(SegmentNumber segment = UINT64_MAX) const;
   // The first timeline whose final commit it has missed, while the pool may still supply that and the ones before it.

@@ -58,9 +58,8 @@ class Planner {
 
   [[nodiscard]] std::optional<Succession> plan_succession() const {
     const bool is_concurrent = context_.tracker.is_concurrent(commit_);
-    const bool is_other_broadcast = context_.config.broadcast_id != 0 && !is_concurrent;
     // Viewers measure the gap after a commit that no seeder can date.
-    if (commit_.flags.is_end_of_stream || is_other_broadcast || !is_dated()) {
+    if (commit_.flags.is_end_of_stream || is_other_broadcast(context_.config.broadcast_id, commit_) || !is_dated()) {
       const std::optional<bool> is_related = is_concurrent ? may_be_copy() : false;
       if (!is_related) return std::nullopt;
       if (!*is_related) return plan_new_timeline();

@@ -5,17 +5,17 @@
 namespace braidcast {
 namespace {
 
-std::optional<Duration> compute_ingest_step(const DatedCommit& earlier, const DatedCommit& later) {
-  if (!earlier.ingest_time || !later.ingest_time) return std::nullopt;
-  return *later.ingest_time - *earlier.ingest_time;
-}
-
 GapEvent get_bounds(const Transition& transition) {
   if (transition.kind == Transition::Kind::kContinuation) return make_exact_gap(0s);
   return {0, transition.gap.min_duration, transition.gap.max_duration};
 }
 
 }  // namespace
+
+std::optional<Duration> compute_ingest_step(const DatedCommit& earlier, const DatedCommit& later) {
+  if (!earlier.ingest_time || !later.ingest_time) return std::nullopt;
+  return *later.ingest_time - *earlier.ingest_time;
+}
 
 Transition PlaybackCursor::classify_commit(const DatedCommit& candidate) const {
   if (!reference) {

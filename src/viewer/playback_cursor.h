@@ -10,6 +10,9 @@ struct DatedCommit {
   std::optional<TimePoint> ingest_time;  // On the viewer's clock. Absent without a clock of its epoch.
 };
 
+// The `ingest_step` of classify_transition.
+std::optional<Duration> compute_ingest_step(const DatedCommit& earlier, const DatedCommit& later);
+
 // The point before which all media is played or reported, exactly once. The skips between two played segments therefore
 // add up to the estimate of their gap. A recorder saves the cursor, and its next process continues from it.
 struct PlaybackCursor {

@@ -381,6 +381,17 @@ std::optional<Duration> SkipReporter::locate_entry(const TimelineEntry& entry) c
   return measure_distance({{.descriptor = *entry.descriptor}, ingest_time});
 }
 
+bool SkipReporter::is_in_next_stream(const TimelineEntry& entry, const TimelineEntry& earlier) const {
+  if (!entry.descriptor || entry.descriptor->timeline <= earlier.epoch || (earlier.is_replaced && !earlier.commit))
+    return false;
+  const auto next = timelines_.find(entry.descriptor->timeline);
+  const auto after_previous = timelines_.upper_bound(earlier.epoch);
+  if (next == timelines_.end() || after_previous == timelines_.begin()) return false;
+  const DatedCommit& previous = std::prev(after_previous)->second.newest_commit;
+  const DatedCommit& candidate = next->second.newest_commit;
+  return begins_next_stream(previous.commit, candidate.commit, compute_ingest_step(previous, candidate));
+}
+
 std::optional<Duration> SkipReporter::measure_later_gap(Entries entries) const {
   // While the newest epoch has only media that has passed, it may never reach that of an earlier epoch's entries.
   const auto newest =
@@ -389,7 +400,7 @@ std::optional<Duration> SkipReporter::measure_later_gap(Entries entries) const {
       newest != entries.rend() && newest->epoch != entries.front().epoch && has_passed(*newest);
   std::optional<Duration> gap;
   for (const TimelineEntry& entry : entries.subspan(1)) {
-    if (is_newest_behind && entry.epoch == newest->epoch) continue;
+    if ((is_newest_behind && entry.epoch == newest->epoch) || is_in_next_stream(entry, entries.front())) continue;
     if (const std::optional<Duration> distance = locate_entry(entry))
       gap = std::min(gap.value_or(*distance), *distance);
   }

@@ -108,7 +108,10 @@ class SkipReporter {
   [[nodiscard]] Duration measure_distance(DatedCommit candidate) const;
   // As locate_descriptor. Shortly before its deadline, the clock alone locates an entry of another timeline.
   [[nodiscard]] std::optional<Duration> locate_entry(const TimelineEntry& entry) const;
-  // The same, up to the earliest of the entries after the first.
+  // Whether `entry` is in a later stream than `earlier`, which may have been published. A stream that was not ended
+  // has no known length, so the distance to the next one says nothing about its rest.
+  [[nodiscard]] bool is_in_next_stream(const TimelineEntry& entry, const TimelineEntry& earlier) const;
+  // As locate_entry, up to the earliest of the entries after the first that are not in a later stream.
   [[nodiscard]] std::optional<Duration> measure_later_gap(Entries entries) const;
   // The unreported media before the end of another timeline.
   [[nodiscard]] Duration estimate_rest(const StreamEnd& end) const;

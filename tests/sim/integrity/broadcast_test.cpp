@@ -1,0 +1,153 @@
+// Publishers with different broadcast IDs in one pool. Each broadcast has its own encoder.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "common/random.h"
+#include "sim/support/simulation_fixture.h"
+#include "sim/support/succession_network.h"
+
+namespace braidcast {
+namespace {
+
+using enum InputKind;
+
+PublisherPlan make_broadcast(BroadcastId id, InputKind kind, Duration start_time, Duration input_duration) {
+  return {.kind = kind,
+          .start_time = start_time,
+          .lag = start_time + 1s,
+          .input_duration = input_duration,
+          .encoder = id,
+          .broadcast_id = id};
+}
+
+Duration sum_published_duration(const SuccessionResult& result, std::uint32_t encoder) {
+  Duration duration{};
+  for (std::size_t index = 0; index < result.commits.size(); ++index) {
+    if (result.commit_encoders[index] == encoder) duration += result.commits[index].duration;
+  }
+  return duration;
+}
+
+TEST(BroadcastTest, ViewerPlaysAllPublishedSegmentsOfAnUnendedBroadcastBeforeTheNext) {
+  for (const BroadcastId first_id : {0, 1}) {
+    for (const InputKind kind : {kFile, kNetwork}) {
+      // With the longest delay, the viewer has played nothing when the next broadcast begins.
+      for (const Duration live_delay : {4s, 10s, 14s}) {
+        SCOPED_TRACE(
+            fmt::format("first_id={} kind={} live_delay={}", first_id, static_cast<int>(kind), live_delay / 1s));
+        SuccessionPlan plan{.publishers = {make_broadcast(first_id, kind, -1s, 30s), make_broadcast(2, kind, 9s, 6s)},
+                            .duration = 20s + live_delay,
+                            .viewer_live_delay = live_delay};
+        plan.publishers[0].shutdown_time = 8500ms;
+        const SuccessionResult result = simulate_succession(plan);
+        EXPECT_EQ(sum_played_duration(result, first_id), sum_published_duration(result, first_id)) << result.log;
+        EXPECT_EQ(sum_played_duration(result, 2), 6s) << result.log;
+        EXPECT_EQ(result.skipped_duration, 0s) << result.log;
+      }
+    }
+  }
+}
+
+TEST(BroadcastTest, FileWaitsForTheEndOfAnotherBroadcastAndIsPublishedWhole) {
+  for (const Duration duration : {2s, 8s, 30s}) {
+    const SuccessionResult result =
+        simulate_succession({.publishers = {make_broadcast(1, kFile, 0s, 20s), make_broadcast(2, kFile, 5s, duration)},
+                             .duration = 28s + duration,
+                             .viewer_outlives_stream = true});
+    EXPECT_EQ(sum_played_duration(result, 1), 20s) << result.log;
+    EXPECT_EQ(sum_played_duration(result, 2), duration) << result.log;
+    EXPECT_THAT(result.gaps, testing::IsEmpty());
+    for (const std::size_t index : {0, 1}) EXPECT_EQ(result.exits.at(index).error, "");
+  }
+}
+
+TEST(BroadcastTest, PipeThatPassesDuringAnotherBroadcastIsAnError) {
+  for (const Duration duration : {4s, 20s}) {
+    const SuccessionResult result =
+        simulate_succession({{make_broadcast(1, kFile, 0s, 16s), make_broadcast(2, kPipe, 3s, duration)}, 32s});
+    EXPECT_LT(sum_published_duration(result, 2), duration);
+    EXPECT_EQ(result.exits.at(1).outcome, InputOutcome::kIncomplete) << result.log;
+  }
+}
+
+TEST(BroadcastTest, StreamEndsAlthoughThePublisherOfTheNextBroadcastHasInput) {
+  for (const InputKind kind : {kFile, kPipe, kNetwork}) {
+    const SuccessionResult result =
+        simulate_succession({{make_broadcast(1, kFile, 0s, 12s), make_broadcast(2, kind, 4s, 30s)}, 20s});
+    EXPECT_TRUE(result.has_viewer_finished) << result.log;
+    EXPECT_EQ(std::ssize(result.played_frames), 12s / kFrameDuration);
+    EXPECT_GE(sum_published_duration(result, 2), 5s) << result.log;
+  }
+}
+
+TEST(BroadcastTest, StandbyOfTheRunningBroadcastPrecedesTheNextBroadcast) {
+  for (const InputKind kind : {kFile, kNetwork}) {
+    for (Duration PublisherPlan::*fault :
+         {&PublisherPlan::kill_time, &PublisherPlan::shutdown_time, &PublisherPlan::input_duration}) {
+      const PublisherPlan feed = make_broadcast(1, kNetwork, -1s, 16s);
+      SuccessionPlan plan{{feed, make_broadcast(2, kind, 3s, 30s), feed}, 16s};
+      plan.publishers[0].*fault = 8400ms;
+      plan.publishers[2].is_standby = true;
+      plan.publishers[2].link_delay = 100ms;
+      const SuccessionResult result = simulate_succession(plan);
+      EXPECT_EQ(sum_published_duration(result, 2), 0s) << result.log;
+      EXPECT_EQ(result.skipped_duration, 0s) << result.log;
+    }
+  }
+}
+
+TEST(BroadcastTest, IdOfAStreamThatAnotherHasFollowedBeginsTheNextStream) {
+  for (const Duration start_time : {7s, 12s, 50s}) {
+    const SuccessionResult result =
+        simulate_succession({.publishers = {make_broadcast(1, kFile, -1s, 4s), make_broadcast(2, kFile, 5s, 4s),
+                                            make_broadcast(1, kFile, start_time, 4s)},
+                             .duration = start_time + 14s,
+                             .viewer_outlives_stream = true});
+    EXPECT_EQ(sum_played_duration(result, 1), 8s) << result.log;
+    EXPECT_EQ(result.exits.at(2).error, "");
+  }
+}
+
+TEST(BroadcastTest, FileThatAnotherBroadcastHasDisplacedContinuesAfterThat) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    SuccessionPlan plan{.publishers = {make_broadcast(1, kFile, 0s, 12s), make_broadcast(2, kind, 7s, 8s)},
+                        .duration = 32s};
+    plan.publishers[0].disconnect_time = 5700ms;
+    plan.publishers[0].reconnect_time = 11s;
+    const SuccessionResult result = simulate_succession(plan);
+    EXPECT_EQ(sum_published_duration(result, 1), 12s) << result.log;
+    EXPECT_EQ(sum_published_duration(result, 2), 8s) << result.log;
+  }
+}
+
+// The files start at any time, and some of their publishers are stopped.
+TEST(BroadcastTest, RandomBroadcastsPlayEachPublishedFrameOnceAndExitTruthfully) {
+  for (int seed = 1; seed <= get_seed_count(20); ++seed) {
+    Random random(seed);
+    SuccessionPlan plan{
+        .duration = 60s, .viewer_live_delay = random.draw_between(4s, 10s), .viewer_outlives_stream = true};
+    std::string description = fmt::format("seed={}\n", seed);
+    for (const BroadcastId id : {1, 2, 3}) {
+      PublisherPlan& publisher = plan.publishers.emplace_back(
+          make_broadcast(id, kFile, random.draw_between(0s, 12s), 1s * (1 + random.draw_index(10))));
+      const bool is_stopped = random.draw_bernoulli(0.3);
+      if (is_stopped) publisher.shutdown_time = publisher.start_time + random.draw_between(1s, 8s);
+      description += fmt::format("start_time={} input_duration={} shutdown_time={}\n", publisher.start_time / 1ms,
+                                 publisher.input_duration / 1ms, is_stopped ? publisher.shutdown_time / 1ms : 0);
+    }
+    const SuccessionResult result = simulate_succession(plan);
+    SCOPED_TRACE(description + result.log);
+    for (std::size_t index = 0; index < plan.publishers.size(); ++index) {
+      const PublisherPlan& publisher = plan.publishers[index];
+      const Duration duration = sum_published_duration(result, publisher.encoder);
+      EXPECT_EQ(sum_played_duration(result, publisher.encoder), duration);
+      ASSERT_TRUE(result.exits.contains(index));
+      EXPECT_EQ(result.exits.at(index).error.empty(),
+                duration == publisher.input_duration || publisher.shutdown_time != kNoTime)
+          << index;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace braidcast
