@@ -33,6 +33,8 @@ void IngestedFrame::record_progress(TimePoint now, const StreamProgress& progres
 void SegmentWriter::write_packets(TimePoint ingest_time, ByteView packets,
                                   const std::optional<IngestedFrame>& last_frame) {
   if (media_detector_.read_packets(packets)) record_media(ingest_time);
+  // The timeline begins at the first frame if that follows the other streams closely.
+  if (last_frame && !last_frame_) start_position_ = std::min(start_position_, last_frame->frame.position);
   if (break_) report_break(ingest_time, last_frame);
   write_time_ = ingest_time;
   if (last_frame && last_frame_ && last_frame->point != last_frame_->point)
@@ -73,7 +75,7 @@ void SegmentWriter::finish_segment(bool may_lack_frames) {
   if (!segment_) return;
   flags_.starts_with_keyframe |=
       may_lack_frames && (!last_frame_ || segment_->ingest_time - last_frame_->ingest_time > kMaxFrameInterval);
-  if (!last_frame_) return finish_segment_at({});
+  if (!last_frame_) return finish_segment_at(initial_progress_.duration);
   const Duration assumed_duration = last_frame_->has_other_streams ? kMaxAssumedFrameDuration : kMaxSoleFrameDuration;
   const Duration age = write_time_ - last_frame_->ingest_time;
   const Duration max_duration = flags_.is_end_of_stream || break_ ? Duration::max() : std::max(age, assumed_duration);
@@ -149,6 +151,7 @@ void SegmentWriter::report_break(TimePoint ingest_time, const std::optional<Inge
   if (pending.kind == InputBreak::Kind::kSilence && !lacks_media && pending.silence == 0s) return;
   const InputBreak event = meter_.measure_break(pending, intervals, lacks_media);
   BRAIDCAST_ASSERT(!segment_ && event.min_duration <= event.duration && event.duration <= event.max_duration);
+  if (!next) start_position_ = std::min(start_position_ + event.duration, initial_progress_.duration);
   handle_event_(event);
 }
 
@@ -170,6 +173,8 @@ void SegmentWriter::finish_segment_at(Duration end_position) {
     end.flags.is_video_paused = last_frame_->is_video_paused;
     const Ticks offset = std::chrono::round<Ticks>(end_position - last_frame_->frame.position);
     end.end_timestamp = static_cast<MediaTimestamp>(last_frame_->frame.program_timestamp + offset.count());
+  } else if (duration > 0s && end_position == initial_progress_.duration) {
+    end.end_timestamp = static_cast<MediaTimestamp>(initial_progress_.timestamp);
   }
   handle_event_(end);
   segment_.reset();

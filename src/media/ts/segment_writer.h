@@ -30,6 +30,8 @@ class SegmentWriter {
   // Opens a segment if none is open, and another at kMaxSegmentSize. `last_frame` is the last that starts in
   // `packets` or before them.
   void write_packets(TimePoint ingest_time, ByteView packets, const std::optional<IngestedFrame>& last_frame);
+  // Before the first frame: how far the other streams have advanced with the next packets.
+  void record_initial_progress(const StreamProgress& progress) { initial_progress_ = progress; }
   // Announces that the next packets start `frame` of the stream on `pid`, and cuts before them if `is_cut`.
   void begin_frame(TimePoint ingest_time, const Frame& frame, std::uint16_t pid, bool is_cut);
   // Emits the packets that were written.
@@ -70,6 +72,7 @@ class SegmentWriter {
   std::optional<OpenSegment> segment_;
   SegmentFlags flags_;  // Of the open segment, or else the next.
   Duration start_position_{};
+  StreamProgress initial_progress_;
   BreakMeter meter_;
   MediaChunk chunk_;
   TimePoint write_time_ = kNever;  // The ingest time of the last written packets.

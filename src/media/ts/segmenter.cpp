@@ -90,7 +90,11 @@ void Segmenter::append_packet(TimePoint now, TsPacket packet) {
   } else if (!candidate_ && now - incomplete_frame_time_.value_or(now) > kMaxPacketInterval) {
     incomplete_frame_time_.reset();
   }
-  if (last_frame_) last_frame_->record_progress(now, analysis.progress);
+  if (last_frame_) {
+    last_frame_->record_progress(now, analysis.progress);
+  } else if (!analysis.frame) {
+    initial_progress_ = analysis.progress;
+  }
   if (analysis.frame) assign_frame(now, *analysis.frame);
   if (last_frame_ && analysis.audio_duration) last_frame_->duration = *analysis.audio_duration;
   if (candidate_ && (analysis.frame || held_packets_.size() - candidate_->offset >= kMaxCandidateSize)) {
@@ -199,6 +203,7 @@ void Segmenter::release_packets() {
   if (size == 0 || (is_in_gap_ && size < kLargeSegmentSize)) return;
   is_in_gap_ = false;
   last_ingest_time_ = std::max(last_ingest_time_, hold_time_);
+  if (!last_frame_) writer_.record_initial_progress(initial_progress_);
   writer_.write_packets(last_ingest_time_, ByteView(held_packets_).first(size), last_frame_);
   size_since_planned_cut_ += size;
   if (last_frame_) released_timestamp_ = last_frame_->frame.timestamp;

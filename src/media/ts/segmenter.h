@@ -80,6 +80,7 @@ class Segmenter {
   SegmentWriter writer_;
   std::size_t size_since_planned_cut_ = 0;
   std::optional<IngestedFrame> last_frame_;
+  StreamProgress initial_progress_;  // Of the other streams, before the first frame.
 
   Bytes held_packets_;
   TimePoint hold_time_{};

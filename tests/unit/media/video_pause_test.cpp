@@ -80,9 +80,9 @@ struct Clip {
   }
 };
 
-SegmentRecorder cut_runs(const std::vector<PacketRun>& runs) {
+SegmentRecorder cut_runs(const std::vector<PacketRun>& runs, Duration target_duration = kDefaultSegmentDuration) {
   SegmentRecorder recorder;
-  Segmenter segmenter(InputKind::kNetwork, recorder.make_handler());
+  Segmenter segmenter(InputKind::kNetwork, recorder.make_handler(), target_duration);
   for (const PacketRun& run : runs) segmenter.append_packets(run.ingest_time, run.packets, run.continuity);
   segmenter.finish_stream(runs.back().ingest_time);
   return recorder;
@@ -114,6 +114,37 @@ PacketRun& erase_runs(std::vector<PacketRun>& runs, Duration start_time, Duratio
     return std::ranges::lower_bound(runs, TimePoint{time}, {}, &PacketRun::ingest_time);
   };
   return *runs.erase(find_run(start_time), find_run(end_time));
+}
+
+// The input begins during a still picture, which lasts for `pause_duration`.
+TEST(VideoPauseTest, SegmentsBeforeTheFirstFrameHaveTheDurationOfTheirAudio) {
+  for (const Duration target_duration : {100ms, 250ms, 1000ms}) {
+    for (const Duration pause_duration : {400ms, 1600ms, 6000ms}) {
+      for (const bool has_loss : {false, true}) {
+        if (has_loss && pause_duration < 2s) continue;
+        StreamBuilder builder;
+        std::vector<PacketRun> runs;
+        for (Duration time{}; time < 10s; time += kFrameInterval) {
+          Bytes packets = builder.build_tables();
+          if (time >= pause_duration)
+            append_bytes(packets, builder.build_frame(100s + time, (time - pause_duration) % 1s == 0s));
+          append_bytes(packets, builder.build_pes(builder.audio_pid, 100s + time, Bytes(200)));
+          runs.push_back({TimePoint{time}, packets});
+        }
+        if (has_loss) erase_runs(runs, 400ms, 880ms).continuity = Continuity::kAfterLoss;
+        const SegmentRecorder recorder = cut_runs(runs, target_duration);
+        for (std::size_t index = 0; index + 1 < recorder.segments.size(); ++index) {
+          const RecordedSegment& segment = recorder.segments[index];
+          const RecordedSegment& next = recorder.segments[index + 1];
+          // Up to 500 ms of audio before the first picture are the usual skew of a multiplex.
+          const Duration tolerance = pause_duration < 500ms ? pause_duration : 2 * kFrameInterval;
+          EXPECT_LE(abs(segment.duration + next.gap - (next.ingest_time - segment.ingest_time)), tolerance)
+              << "target_duration=" << target_duration / 1ms << " pause_duration=" << pause_duration / 1ms
+              << " has_loss=" << has_loss << " index=" << index;
+        }
+      }
+    }
+  }
 }
 
 TEST(VideoPauseTest, CountsEachPauseOnceAtAnyFrameDelay) {
