@@ -59,8 +59,6 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-string(REGEX MATCH "^[0-9]+" avformat_major_version ${AVFORMAT_VERSION})
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS libavformat${avformat_major_version})  # For rtmp:// input.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS ffmpeg)
 foreach(script postinst postrm)
   configure_file(reload.sh ${script} COPYONLY)

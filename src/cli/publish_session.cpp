@@ -127,7 +127,8 @@ void PublishSession::handle_input_event(const InputEvent& event) {
     });
   } else if (const auto* transport = std::get_if<InputTransport>(&event)) {
     is_input_verified_ = transport->is_verified;
-    publisher_.get_node().set_input_transport(transport->is_verified, transport->delay, transport->flow);
+    publisher_.get_node().set_input_transport(transport->is_verified, transport->delay, transport->flow,
+                                              transport->is_remuxed);
   } else if (const auto* datagram = std::get_if<InputDatagram>(&event)) {
     publisher_.get_node().record_datagram(datagram->arrival_time, datagram->digest);
   } else if (std::holds_alternative<InputLoss>(event)) {

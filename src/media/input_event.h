@@ -18,6 +18,7 @@ struct InputTransport {
   bool is_verified = true;  // Sequence numbers reveal every loss. False for plain UDP.
   Duration delay{};         // The negotiated SRT latency. Ingest times include it.
   std::string flow;         // Names the sender's socket and the destination of UDP or RTP. Otherwise empty.
+  bool is_remuxed = false;  // Its continuity counters depend on where the connection began.
 
   bool operator==(const InputTransport&) const = default;
 };

@@ -106,8 +106,8 @@ class Publisher : public Node {
   // Records that media may be missing at the input. No segment may be open. Any estimate above 0 makes it a break.
   void add_input_gap(TimePoint now, const Gap& gap, Junction junction = Junction::kBreak);
   // `delay` is what the transport adds to the feed. Unless it `is_verified`, it cannot show every loss.
-  // `flow` and `digest` are the inputs of a FeedIdentity.
-  void set_input_transport(bool is_verified, Duration delay, std::string_view flow = {});
+  // `flow` and `digest` are the inputs of a FeedIdentity. If it `is_remuxed`, a copy of the feed can have other bytes.
+  void set_input_transport(bool is_verified, Duration delay, std::string_view flow = {}, bool is_remuxed = false);
   void record_datagram(TimePoint arrival_time, std::uint64_t digest);
   // Records that packets are missing in the open segment, or else at the start of the next.
   void add_input_loss(TimePoint now);

@@ -72,8 +72,9 @@ void Publisher::add_input_gap(TimePoint now, const Gap& gap, Junction junction) 
   sequencer_.get_buffer().add_gap(gap, junction);
 }
 
-void Publisher::set_input_transport(bool is_verified, Duration delay, std::string_view flow) {
+void Publisher::set_input_transport(bool is_verified, Duration delay, std::string_view flow, bool is_remuxed) {
   is_input_verified_ = is_verified;
+  sequencer_.get_tracker().set_input_remuxed(is_remuxed);
   sequencer_.get_tracker().set_transport(
       delay, flow.empty() ? 0 : compute_head_digest(input_config_.digest_key, view_bytes(flow)));
 }

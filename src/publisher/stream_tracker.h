@@ -69,6 +69,7 @@ class StreamTracker {
   // nothing.
   void set_clock_offset(SegmentNumber epoch, Duration clock_offset) { clock_offsets_[epoch] = clock_offset; }
   void set_transport(Duration delay, std::uint32_t flow) { std::tie(transport_delay_, flow_) = std::pair(delay, flow); }
+  void set_input_remuxed(bool is_remuxed) { is_input_remuxed_ = is_remuxed; }
   // See SegmentFlags::is_feed_start.
   void record_feed_start(TimePoint time) { feed_start_time_ = time; }
   // The newest commit is that of the pool, and not just of one seeder that may lag. So is `highest_epoch`.
@@ -86,6 +87,7 @@ class StreamTracker {
   }
   [[nodiscard]] Duration get_feed_delay() const { return config_.declared_feed_delay.value_or(transport_delay_); }
   [[nodiscard]] std::uint32_t get_flow() const { return flow_; }
+  [[nodiscard]] bool is_input_remuxed() const { return is_input_remuxed_; }
   [[nodiscard]] bool has_seen_feed_start() const { return feed_start_time_.has_value(); }
   // The newest that satisfies `predicate`, or null.
   [[nodiscard]] const Record* find_record(const std::function<bool(const Record&)>& predicate) const;
@@ -134,6 +136,7 @@ class StreamTracker {
   std::set<RunId> other_file_runs_;
   Duration transport_delay_{};
   std::uint32_t flow_ = 0;
+  bool is_input_remuxed_ = false;
   std::optional<TimePoint> feed_start_time_;
   SegmentNumber first_concurrent_segment_ = UINT64_MAX;
   std::optional<Commit> seen_commit_;  // The newest at the last update.

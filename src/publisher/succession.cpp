@@ -13,6 +13,8 @@ constexpr Duration kMinSwitchGap = 1ms;
 constexpr Duration kMaxEndWithdrawalDelay = 3s;
 // An input that begins this shortly before an end is too late to continue that stream, so all of it is the next one.
 constexpr Duration kMaxStartOverlap = 1s;
+// Of the compared segments, for a remuxed input to count as a copy.
+constexpr double kMinEqualSizeShare = 0.25;
 
 // Whether one run of the input has all the timestamps of `commit`, and so would have its bytes if it were a copy.
 bool covers_timestamps(const InputBuffer& buffer, const Commit& commit) {
@@ -240,11 +242,32 @@ class Planner {
     if (!is_dated() && record_.known_lag && commit_.flags.has_irregular_timestamps) return false;
     if (is_behind() && (buffer_.has_ended() || context_.now >= predecessor_.max_end_time + kMaxCopyLag)) return false;
     const Record* compared = context_.tracker.find_record([&](const Record& each) {
-      return each.commit.descriptor.timeline == commit_.descriptor.timeline &&
-             commit_.descriptor.position - each.commit.descriptor.position <= 2 * kMaxCopyLag &&
+      return is_recent(each.commit) &&
              (each.location || each.search.has_match() || covers_timestamps(buffer_, each.commit));
     });
-    return compared == nullptr || compared->location || compared->search.has_match();
+    return compared == nullptr || compared->location || compared->search.has_match() ||
+           (context_.tracker.is_input_remuxed() && has_same_segment_sizes());
+  }
+
+  [[nodiscard]] bool is_recent(const Commit& commit) const {
+    return commit.descriptor.timeline == commit_.descriptor.timeline &&
+           commit_.descriptor.position - commit.descriptor.position <= 2 * kMaxCopyLag;
+  }
+
+  // A remuxed copy has other continuity counters, but the same number of packets between the same timestamps. Another
+  // encoder has that only by chance, and a copy lacks it only where it has interleaved its tracks differently.
+  [[nodiscard]] bool has_same_segment_sizes() const {
+    int covered_count = 0;
+    int equal_count = 0;
+    for (const auto& [number, record] : context_.tracker.get_records()) {
+      const Commit& commit = record.commit;
+      if (!is_recent(commit) || !covers_timestamps(buffer_, commit)) continue;
+      ++covered_count;
+      equal_count += std::ranges::any_of(buffer_.get_segments(), [&](const InputSegment& segment) {
+        return segment.end_timestamp == commit.end_timestamp && segment.media.size() == commit.media_size;
+      });
+    }
+    return equal_count >= kMinEqualSizeShare * covered_count;
   }
 
   // The media time from the predecessor's end to `segment`, if this input is a copy of its feed.

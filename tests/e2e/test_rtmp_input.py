@@ -3,8 +3,6 @@ import signal
 import socket
 from contextlib import ExitStack
 
-import pytest
-
 from players import compute_frame_checksums, start_encoder
 from processes import allocate_address, wait_until
 
@@ -59,7 +57,6 @@ def test_reconnection_beside_a_silent_connection_is_a_reported_gap(deployment, s
     assert viewer.read_events("gap")
 
 
-@pytest.mark.xfail(reason="libavformat closes its listener after each connection", raises=ConnectionError, strict=False)
 def test_accepts_simultaneous_connections(deployment):
     host, port = start_rtmp_publisher(deployment)[2].split(":")
     rtmp_version, handshake_size = b"\x03", 1536
@@ -68,3 +65,20 @@ def test_accepts_simultaneous_connections(deployment):
         for connection in connections:
             connection.sendall(rtmp_version + bytes(handshake_size))
             assert connection.recv(1) == rtmp_version
+
+
+def test_idle_connections_neither_exclude_nor_displace_an_encoder(deployment, sample_path):
+    publisher, viewer, address = start_rtmp_publisher(deployment)
+    host, port = address.split(":")
+    with ExitStack() as stack:
+        def open_idle_connections():
+            return [stack.enter_context(socket.create_connection((host, int(port)), 30)) for _ in range(300)]
+
+        oldest_connection = open_idle_connections()[0]
+        encoder = start_encoder(deployment, sample_path, "-f", "flv", f"rtmp://{address}/live/{STREAM_KEY}")
+        publisher.wait_for_events("published")
+        assert oldest_connection.recv(1) == b""
+        open_idle_connections()
+        assert encoder.wait(60) == 0
+    wait_for_playback(publisher, viewer)
+    assert compute_frame_checksums(viewer.output_path) == compute_frame_checksums(sample_path)

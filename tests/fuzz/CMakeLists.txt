@@ -30,6 +30,7 @@ add_fuzzer(session_log braidcast_audience ${PROJECT_SOURCE_DIR}/tests/fixtures/s
 add_fuzzer(transport_stream braidcast_media -max_len=4096)
 add_fuzzer(demuxer braidcast_media -max_len=4096)
 add_fuzzer(rtp braidcast_media)
+add_fuzzer(rtmp braidcast_media -max_len=2048)
 add_fuzzer(http3 braidcast_webtransport -max_len=1500)
 add_fuzzer(quic "braidcast_webtransport;ngtcp2" -max_len=1500)
 add_fuzzer(quic_initial braidcast_webtransport -max_len=3000)

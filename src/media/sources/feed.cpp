@@ -20,7 +20,7 @@ constexpr Duration kMaxDuplicateDuration = RtpReceiver::kMergeTimeout / 2;
 
 Feed::Feed(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet)
     : name_(message.sender + (rtp_packet ? " over RTP" : "")),
-      transport_{message.is_numbered || rtp_packet, message.delay} {
+      transport_{message.is_numbered || rtp_packet, message.delay, {}, message.is_remuxed} {
   if (!message.destination.empty()) transport_.flow = fmt::format("{} to {}", message.sender, message.destination);
   if (rtp_packet) rtp_.emplace(message.arrival_time, *rtp_packet);
 }

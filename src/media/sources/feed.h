@@ -21,6 +21,7 @@ struct SenderMessage {
   bool is_numbered = false;      // The transport puts messages in order, and marks every loss in `continuity`.
   Duration delay{};              // See InputTransport.
   std::string_view destination;  // Equal for all receivers of a UDP datagram. Empty if the sender can buffer media.
+  bool is_remuxed = false;       // See InputTransport.
 };
 
 // One stream that reaches a network input: the datagrams of one sender, or the copies of one RTP stream. Turns them

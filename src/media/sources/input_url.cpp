@@ -15,7 +15,7 @@ namespace {
 
 // Leaves only the scheme, the host and the port in `text`.
 std::string extract_rtmp_path(std::string& text, std::size_t host_offset) {
-  constexpr std::size_t kMaxPathSize = 120;  // libavformat reads a stream key into 128 bytes.
+  constexpr std::size_t kMaxPathSize = 120;  // FFmpeg-based relays read a stream key into 128 bytes.
   const std::size_t offset = std::min(text.find('/', host_offset), text.size());
   std::string path = text.substr(std::min(offset + 1, text.size()));
   text.resize(offset);

@@ -22,7 +22,7 @@ class NetworkSource : public Source {
   [[nodiscard]] std::string get_problem() const final;
 
  protected:
-  enum class Problem : std::uint8_t { kOverflow, kFormat, kSocket, kStreamId, kPassphrase, kRepetition };
+  enum class Problem : std::uint8_t { kOverflow, kFormat, kSocket, kStreamId, kPassphrase, kRepetition, kDamage };
 
   // Waits for at most `timeout`. Returns std::nullopt only if no message is queued.
   virtual std::optional<SenderMessage> receive_message(Duration timeout) = 0;

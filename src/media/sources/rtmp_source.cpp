@@ -1,170 +1,206 @@
 #include "media/sources/rtmp_source.h"
 
-#include <absl/cleanup/cleanup.h>
+#include <netinet/tcp.h>
 
-#include <atomic>
-#include <condition_variable>
 #include <deque>
-#include <mutex>
-#include <thread>
+#include <tuple>
 
-#include "common/error.h"
 #include "common/file_descriptor.h"
-#include "media/sources/flv_remuxer.h"
+#include "media/descriptor_wait.h"
 #include "media/sources/network_source.h"
+#include "media/sources/rtmp/flv_remuxer.h"
+#include "media/sources/rtmp/rtmp_session.h"
+#include "runtime/address/socket_address.h"
 
 namespace braidcast {
 namespace {
 
-// libavformat blocks, and closes its listener after one connection. The threads that have none take turns to listen.
-constexpr int kThreadCount = 8;
-constexpr Duration kListenRetryInterval = 80ms;
-constexpr std::chrono::seconds kListenTimeout = 5s;
-constexpr Duration kIdleTimeout = 15s;  // Above the interval of a slide show.
-constexpr Duration kMinHandshakeTimeout = 5s;
-constexpr std::size_t kMaxQueuedMessageCount = 1024;
+constexpr Duration kPublishTimeout = 10s;  // From the start of a connection.
+constexpr Duration kIdleTimeout = 15s;     // Above the interval of a slide show.
+// A further connection replaces one of its own kind, so clients without the key never displace an encoder that has it.
+constexpr std::size_t kMaxPendingCount = 256;
+constexpr std::size_t kMaxEncoderCount = 8;
+// These two apply to each pass over the sockets, so that no client delays the media of another.
+constexpr int kMaxAcceptCount = 16;
+constexpr std::size_t kMaxReadSize = 64 << 10;
+constexpr Duration kAcceptRetryInterval = 100ms;
 
-// libavformat accepts any application and stream key, but logs those that differ from its URL. It is therefore given
-// a name that no URL can have. If a later version logs nothing, every encoder is refused.
-constexpr std::string_view kPlaceholderName = "\x7F";
-constexpr std::string_view kApplicationLogFormat = "App field don't match up: %s <-> %s\n";
-constexpr std::string_view kStreamKeyLogFormat = "Unexpected stream %s, expecting %s\n";
-
-struct PublishRequest {
-  std::optional<std::string> application;
-  std::optional<std::string> stream_key;
-};
-
-thread_local PublishRequest publish_request;
-
-void read_log_message(void*, int, const char* format, va_list arguments) {
-  if (format == kApplicationLogFormat) publish_request.application = va_arg(arguments, const char*);
-  if (format == kStreamKeyLogFormat) publish_request.stream_key = va_arg(arguments, const char*);
-}
-
-// Digests are compared, so that the time reveals no prefix of the key.
-Sha256Digest hash_path(const std::string& path) { return compute_sha256(Bytes(path.begin(), path.end())); }
-
-// The threads cannot tell another program's listener from that of each other.
-void check_address(const InputUrl& url, const ResolvedAddress& address) {
-  const FileDescriptor descriptor(socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+FileDescriptor open_listener(const InputUrl& url) {
+  const ResolvedAddress address = url.resolve_address();
+  FileDescriptor listener(socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const int is_enabled = 1;
-  if (!descriptor.is_open() ||
-      setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) != 0 ||
-      bind(descriptor.get(), address.get_pointer(), address.size) != 0) {
+  // Accepted sockets inherit TCP_NODELAY.
+  if (!listener.is_open() ||
+      setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) != 0 ||
+      setsockopt(listener.get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled)) != 0 ||
+      bind(listener.get(), address.get_pointer(), address.size) != 0 || listen(listener.get(), SOMAXCONN) != 0) {
     throw UserError("cannot listen on input {}: {}", url.display_name, format_errno());
   }
+  return listener;
+}
+
+// An IPv4 address, or the first 64 bits of an IPv6 address, all of which one client may have.
+ByteArray<16> get_client_prefix(const Endpoint& peer) {
+  ByteArray<16> prefix = peer.address;
+  if (!peer.is_ipv4()) std::fill(prefix.begin() + 8, prefix.end(), 0);
+  return prefix;
 }
 
 class RtmpSource : public NetworkSource {
  public:
-  RtmpSource(InputUrl url, SourceContext context) : NetworkSource(std::move(context)), url_(std::move(url)) {
-    const ResolvedAddress address = url_.resolve_address();
-    check_address(url_, address);
-    listener_url_ = fmt::format("rtmp://{0}/{1}/{1}", address.format_address(), kPlaceholderName);
-    ffmpeg_.av_log_set_callback(read_log_message);
-    for (int index = 0; index < kThreadCount; ++index) {
-      threads_.emplace_back([this, index](const std::stop_token& stop) {
-        std::this_thread::sleep_for(kListenRetryInterval * index / kThreadCount);
-        while (!stop.stop_requested()) serve_connection(stop);
-      });
-    }
-  }
-  ~RtmpSource() override {
-    for (std::jthread& thread : threads_) thread.request_stop();
-  }
+  RtmpSource(InputUrl url, SourceContext context)
+      : NetworkSource(std::move(context)), url_(std::move(url)), listener_(open_listener(url_)) {}
 
  private:
-  struct Notice {
-    std::optional<Problem> problem;
-    std::string text;
+  struct Connection {
+    FileDescriptor socket;
+    ByteArray<16> client_prefix{};
+    TimePoint expiry_time{};
+    RtmpSession session;
+    FlvRemuxer remuxer;
+    std::string sender;  // Empty until it has sent the key.
+    bool has_media = false;
+
+    [[nodiscard]] bool is_encoder() const { return !sender.empty(); }
   };
-  using Entry = std::variant<SenderMessage, Notice>;
-
-  struct Interruption {
-    std::stop_token stop;
-    std::chrono::steady_clock::time_point deadline =
-        std::chrono::steady_clock::now() + kListenTimeout + kMinHandshakeTimeout;
-
-    static int is_due(void* opaque) {
-      const auto& self = *static_cast<Interruption*>(opaque);
-      return static_cast<int>(self.stop.stop_requested() || std::chrono::steady_clock::now() > self.deadline);
-    }
-  };
-
-  void serve_connection(const std::stop_token& stop) {
-    publish_request = {};
-    Interruption interruption{stop};
-    const AVIOInterruptCB callback{Interruption::is_due, &interruption};
-    FfmpegOptions options(fmt::format("listen=1,timeout={},rw_timeout={}", kListenTimeout.count(), kIdleTimeout / 1us));
-    AVIOContext* connection = nullptr;
-    const int result =
-        ffmpeg_.avio_open2(&connection, listener_url_.c_str(), AVIO_FLAG_READ, &callback, options.get_pointer());
-    const absl::Cleanup cleanup = [&] { ffmpeg_.avio_close(connection); };
-    if (result < 0 && !publish_request.application) {
-      if (result != AVERROR(ETIMEDOUT)) std::this_thread::sleep_for(kListenRetryInterval);
-      return;
-    }
-    const auto refuse_encoder = [&](Problem problem, std::string_view reason) {
-      push_entry(stop, Notice{problem, fmt::format("input {} refused an encoder: {}", url_.display_name, reason)});
-    };
-    if (!is_authorized(publish_request))
-      return refuse_encoder(Problem::kStreamId, "its application or stream key differs");
-    if (result < 0) return refuse_encoder(Problem::kFormat, "it sent no media");
-    interruption.deadline = std::chrono::steady_clock::time_point::max();
-    const std::string sender = fmt::format("RTMP connection {}", ++connection_count_);
-    try {
-      remux_flv(*connection, [&](Bytes packets) {
-        push_entry(stop, SenderMessage{.sender = sender, .bytes = std::move(packets), .is_numbered = true});
-      });
-      push_entry(stop, Notice{.text = sender + " closed"});
-    } catch (const std::exception& error) {
-      refuse_encoder(Problem::kFormat, error.what());
-    }
-  }
-
-  [[nodiscard]] bool is_authorized(const PublishRequest& request) const {
-    if (!request.application || !request.stream_key) return false;
-    const char* separator = request.application->ends_with('/') ? "" : "/";
-    return hash_path(*request.application + separator + *request.stream_key) == hash_path(url_.path);
-  }
-
-  void push_entry(const std::stop_token& stop, Entry entry) {
-    std::unique_lock lock(mutex_);
-    queue_condition_.wait(lock, stop, [&] { return queue_.size() < kMaxQueuedMessageCount; });
-    queue_.push_back(std::move(entry));
-    queue_condition_.notify_all();
-  }
 
   std::optional<SenderMessage> receive_message(Duration timeout) override {
-    std::unique_lock lock(mutex_);
-    queue_condition_.wait_for(lock, timeout, [&] { return !queue_.empty(); });
-    while (!queue_.empty()) {
-      Entry entry = std::move(queue_.front());
-      queue_.pop_front();
-      queue_condition_.notify_all();
-      if (auto* message = std::get_if<SenderMessage>(&entry)) {
-        message->arrival_time = get_context().read_clock();
-        return std::move(*message);
-      }
-      const Notice& notice = std::get<Notice>(entry);
-      if (notice.problem) {
-        report_problem(*notice.problem, notice.text);
-      } else {
-        get_context().log_warning(notice.text);
-      }
+    const TimePoint end_time = get_context().read_clock() + timeout;
+    while (messages_.empty()) {
+      poll_sockets(end_time);
+      if (messages_.empty() && get_context().read_clock() >= end_time) return std::nullopt;
     }
-    return std::nullopt;
+    SenderMessage message = std::move(messages_.front());
+    messages_.pop_front();
+    message.arrival_time = get_context().read_clock();
+    return message;
   }
 
-  const FfmpegLibrary& ffmpeg_ = FfmpegLibrary::get_instance();
+  void poll_sockets(TimePoint end_time) {
+    const TimePoint start_time = get_context().read_clock();
+    std::vector<pollfd> requests{{.fd = start_time >= accept_time_ ? listener_.get() : -1, .events = POLLIN}};
+    for (const Connection& connection : connections_) requests.push_back({connection.socket.get(), POLLIN});
+    if (poll(requests.data(), requests.size(), to_poll_timeout_ms(end_time - start_time)) < 0) return;
+    auto request = requests.begin();
+    for (Connection& connection : connections_) {
+      if ((++request)->revents != 0) read_connection(connection);
+      // After a pause of the process, an encoder's waiting data has renewed its time by now.
+      if (connection.socket.is_open() && start_time >= connection.expiry_time)
+        close_connection(connection, fmt::format("closed after {:.0f} s without data", to_seconds(kIdleTimeout)));
+    }
+    remove_excess_connections();
+    if (requests.front().revents != 0) accept_connections();
+  }
+
+  void accept_connections() {
+    const TimePoint now = get_context().read_clock();
+    for (int count = 0; count < kMaxAcceptCount; ++count) {
+      SocketAddress address{};
+      socklen_t size = sizeof(address);
+      FileDescriptor socket(accept4(listener_.get(), &address.generic, &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (!socket.is_open()) {
+        // Without descriptors or memory, the listener stays readable.
+        if (errno != EAGAIN && errno != ECONNABORTED) accept_time_ = now + kAcceptRetryInterval;
+        return;
+      }
+      connections_.push_back(
+          {std::move(socket), get_client_prefix(to_endpoint(address)), now + kPublishTimeout, RtmpSession(url_.path)});
+    }
+  }
+
+  void remove_excess_connections() {
+    const auto count_encoders = [&] { return std::ranges::count_if(connections_, &Connection::is_encoder); };
+    connections_.remove_if([](const Connection& connection) { return !connection.socket.is_open(); });
+    while (std::cmp_greater(count_encoders(), kMaxEncoderCount)) {
+      const auto stalest = std::ranges::min_element(
+          connections_, {}, [](const Connection& each) { return each.is_encoder() ? each.expiry_time : kNever; });
+      close_connection(*stalest, fmt::format("closed: over {} encoders are connected", kMaxEncoderCount));
+      connections_.erase(stalest);
+    }
+    while (connections_.size() - count_encoders() > kMaxPendingCount) connections_.erase(select_pending_victim());
+  }
+
+  // Of the client with the most connections without the key: the oldest of those that have made the least progress.
+  std::list<Connection>::iterator select_pending_victim() {
+    std::map<ByteArray<16>, int> counts;
+    for (const Connection& connection : connections_)
+      counts[connection.client_prefix] += connection.is_encoder() ? 0 : 1;
+    return std::ranges::min_element(connections_, {}, [&](const Connection& each) {
+      return std::tuple(each.is_encoder(), -counts[each.client_prefix], each.session.get_state());
+    });
+  }
+
+  void read_connection(Connection& connection) {
+    const ssize_t size = recv(connection.socket.get(), buffer_.data(), buffer_.size(), 0);
+    if (size < 0 && (errno == EAGAIN || errno == EINTR)) return;
+    if (size <= 0) return close_connection(connection, size == 0 ? "closed" : "closed: " + format_errno());
+    try {
+      connection.session.receive_data(ByteView(buffer_).first(size),
+                                      [&](const RtmpMessage& tag) { remux_tag(connection, tag); });
+    } catch (const UserError& error) {
+      send_replies(connection);
+      const bool has_wrong_key = dynamic_cast<const StreamKeyError*>(&error) != nullptr;
+      // Separate kinds of problem keep a port scan from suppressing the warning about an encoder.
+      const Problem problem = has_wrong_key             ? Problem::kStreamId
+                              : connection.is_encoder() ? Problem::kFormat
+                                                        : Problem::kSocket;
+      report_problem(problem, fmt::format("input {} refused an encoder: {}", url_.display_name, error.what()));
+      connection.socket = FileDescriptor();
+      return;
+    }
+    if (connection.session.get_state() == RtmpSession::State::kPublishing) record_activity(connection);
+    if (!send_replies(connection)) close_connection(connection, "closed: it does not read the replies");
+  }
+
+  void record_activity(Connection& connection) {
+    if (!connection.is_encoder()) connection.sender = fmt::format("RTMP connection {}", ++encoder_count_);
+    connection.expiry_time = get_context().read_clock() + kIdleTimeout;
+  }
+
+  // Returns false if the socket's buffer is full. After any other failure, the received media is still read.
+  static bool send_replies(Connection& connection) {
+    const Bytes replies = connection.session.take_output();
+    if (replies.empty()) return true;
+    const ssize_t size = send(connection.socket.get(), replies.data(), replies.size(), MSG_NOSIGNAL);
+    return size < 0 ? errno != EAGAIN : size == std::ssize(replies);
+  }
+
+  void remux_tag(Connection& connection, const RtmpMessage& tag) {
+    record_activity(connection);
+    if (const std::optional<std::string> damage = connection.remuxer.append_tag(tag))
+      report_problem(Problem::kDamage,
+                     fmt::format("discarding media of {}, which sent {}", connection.sender, *damage));
+    queue_runs(connection);
+  }
+
+  void queue_runs(Connection& connection) {
+    while (std::optional<FlvRemuxer::Run> run = connection.remuxer.take_run()) {
+      connection.has_media = true;
+      messages_.push_back({.sender = connection.sender,
+                           .bytes = std::move(run->packets),
+                           .continuity = run->follows_loss ? Continuity::kAfterLoss : Continuity::kContinuous,
+                           .is_numbered = true,
+                           .is_remuxed = true});
+    }
+  }
+
+  // `description` follows the sender's name in the log.
+  void close_connection(Connection& connection, const std::string& description) {
+    connection.socket = FileDescriptor();
+    if (!connection.is_encoder()) return;
+    connection.remuxer.finish_stream();
+    queue_runs(connection);
+    get_context().log_warning(
+        fmt::format("{} {}{}", connection.sender, description, connection.has_media ? "" : "; it sent no media"));
+  }
+
   InputUrl url_;
-  std::string listener_url_;
-  std::atomic<int> connection_count_ = 0;
-  std::mutex mutex_;
-  std::condition_variable_any queue_condition_;
-  std::deque<Entry> queue_;
-  std::vector<std::jthread> threads_;  // Last, so that they end before the members that they use.
+  FileDescriptor listener_;
+  TimePoint accept_time_ = kDistantPast;  // The earliest for the next attempt.
+  std::list<Connection> connections_;     // The oldest is first.
+  int encoder_count_ = 0;
+  std::deque<SenderMessage> messages_;
+  Bytes buffer_ = Bytes(kMaxReadSize);
 };
 
 }  // namespace

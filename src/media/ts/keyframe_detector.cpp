@@ -12,6 +12,11 @@ namespace {
 constexpr ByteArray<3> kStartCode{0, 0, 1};
 constexpr std::size_t kMinUnitSize = 3;  // The most bytes that a decision reads.
 
+// Whether a slice header starts with the Exp-Golomb codes of first_mb_in_slice 0 and slice_type 2 or 7.
+bool is_h264_intra_slice(std::uint8_t first_byte) { return first_byte >> 4 == 0b1'011 || first_byte == 0b1'0001000; }
+
+}  // namespace
+
 // Walks the sei_message list of H.264, Section 7.3.2.3.1, which HEVC shares.
 bool has_recovery_point(ByteView messages) {
   std::size_t offset = 0;
@@ -32,11 +37,6 @@ bool has_recovery_point(ByteView messages) {
   }
   return false;
 }
-
-// Whether a slice header starts with the Exp-Golomb codes of first_mb_in_slice 0 and slice_type 2 or 7.
-bool is_h264_intra_slice(std::uint8_t first_byte) { return first_byte >> 4 == 0b1'011 || first_byte == 0b1'0001000; }
-
-}  // namespace
 
 ByteView take_unit(ByteView& rest) {
   rest = ByteView(std::ranges::search(rest, kStartCode).end(), rest.end());

@@ -4,6 +4,9 @@
 
 namespace braidcast {
 
+// `messages` is an SEI NAL unit without its header.
+bool has_recovery_point(ByteView messages);
+
 // Removes the next start code and unit from `rest`, and returns the unit, which may be incomplete.
 ByteView take_unit(ByteView& rest);
 

@@ -247,6 +247,34 @@ TEST_F(StreamTrackerTest, LateCopyThatBeginsInAStillPictureWaitsForItsFirstTimes
   EXPECT_EQ(plan_takeover(commit).offset, 6 * kSegmentSize);
 }
 
+// The input has the stream's timestamps 3 s later, and none of its bytes. The stream stops at 20 s.
+TEST_F(StreamTrackerTest, RemuxedInputIsALateCopyOnlyIfItsSegmentsHaveThePublishedSizes) {
+  for (const auto& [is_remuxed, published_size] :
+       {std::pair(true, kSegmentSize), {true, kSegmentSize + 188}, {false, kSegmentSize}}) {
+    InputBuffer buffer{16s};
+    StreamTracker tracker{config_, buffer, ranges_};
+    tracker.record_input_start(false);
+    tracker.set_clock_offset(1, 0s);
+    tracker.set_input_remuxed(is_remuxed);
+    Commit commit;
+    for (int index = 0; index < 25; ++index) {
+      if (index < 20) {
+        commit = make_commit(commit, sample::generate_media(published_size, 100 + index), 1s);
+        commit.end_timestamp = (index + 101) * 90'000;
+        tracker.add_commit(commit);
+      }
+      buffer.append_media(TimePoint{index * 1s}, sample::generate_media(kSegmentSize, index));
+      now_ = TimePoint{(index + 1) * 1s};
+      buffer.finish_segment(now_, {.starts_with_keyframe = true}, 1s, (index + 98) * 90'000);
+      tracker.update_locks(now_);
+    }
+    const Predecessor predecessor{commit, TimePoint{19s}, TimePoint{19s}, TimePoint{20s}};
+    const bool is_copy = is_remuxed && published_size == kSegmentSize;
+    EXPECT_EQ(plan_succession({config_, buffer, tracker, now_}, predecessor).value().offset,
+              (is_copy ? 23 : 20) * kSegmentSize);
+  }
+}
+
 TEST_F(StreamTrackerTest, MatchDoesNotSpanAGapOfTheInput) {
   const Bytes media = sample::generate_media(kSegmentSize, 1);
   for (const ByteView half : {ByteView(media).first(940), ByteView(media).last(940)}) {

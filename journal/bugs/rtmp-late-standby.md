@@ -1,0 +1,13 @@
+# A late RTMP standby repeated pictures
+
+Found by an independent test (`rtmp_late_standby_repeats_pictures`). The standby had the same frames and timestamps 3 s later, on a connection that began at another frame. The takeover repeated 25 to 50 pictures.
+
+**Cause.** `may_share_timestamps` takes other bytes at equal timestamps for another encoder. The continuity counters of a remuxed feed depend on where its connection began.
+
+**Fix.** A remuxed input also counts as a copy if at least a quarter of the compared segments have the published size and end timestamp.
+
+I rejected two others without building them. Always trusting the timestamps would take a backup encoder that started 5 s later for a late copy, and omit 5 s. Padding each keyframe interval to a multiple of 16 packets would make the bytes equal, but it needs stuffing within a frame, which the segmenter takes for that frame's end.
+
+**Cost.** A copy with other timestamps, or a standby of 0.4.0 beside a primary of 0.4.1, still counts as a different encoder.
+
+**Test.** `RemuxedInputIsALateCopyOnlyIfItsSegmentsHaveThePublishedSizes`.
