@@ -8,14 +8,24 @@ namespace braidcast {
 
 inline bool is_allowed_in_session(ByteView message) {
   if (!has_message_type(message, MessageType::kHello)) return is_viewer_message(message);
-  // Its Welcome authenticates the session, so it must not be one that was recorded from plain UDP.
+  // It authenticates the session, so it must not be one that was recorded from plain UDP.
   const auto hello = decode_message<Hello>(message);
   return hello && (hello->claims.is_in_session || hello->version != kProtocolVersion);
 }
 
-// A server sends only these two to a client without a valid credential.
-inline bool proves_credential(ByteView reply) {
-  return !has_message_type(reply, MessageType::kRefusal) && !has_message_type(reply, MessageType::kReset);
-}
+// What a server has verified of a message from a session.
+struct SessionProof {
+  std::uint64_t token_id = 0;
+  bool has_connection = false;  // False for a Hello.
+};
+
+// The sessions of a transport. Nothing but this call authenticates one: a reply may be to an outsider's message.
+class SessionRegistry {
+ public:
+  virtual ~SessionRegistry() = default;
+
+  // Ignores a `peer` without a session.
+  virtual void authenticate_session(TimePoint now, const Endpoint& peer, const SessionProof& proof) = 0;
+};
 
 }  // namespace braidcast

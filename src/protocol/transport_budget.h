@@ -5,7 +5,7 @@
 namespace braidcast {
 
 enum class TrafficClass : std::uint8_t {
-  kAuthenticated,
+  kAuthenticated,    // Has a share of the cap while media waits.
   kUnauthenticated,  // Has a small share of the cap, and more while the cap is not in use.
   kExcess,           // The same, but yields that share to kUnauthenticated.
 };

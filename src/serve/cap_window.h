@@ -22,10 +22,15 @@ class CapWindow {
   // What may be sent or queued, as of the latest time that the window was given.
   [[nodiscard]] DataSize get_headroom() const { return unused_size_ - queued_size_; }
   [[nodiscard]] DataSize get_queued_size() const { return queued_size_; }
-  // When `size` may fit next. Without queued bytes in the last second, a token bucket keeps the cap by itself.
-  [[nodiscard]] TimePoint get_send_time(DataSize size) const {
-    return slot_end_ - queue_time_ <= 1s && get_headroom() < size ? slot_end_ : kDistantPast;
+  [[nodiscard]] DataRate get_limit() const { return slot_limit_ / kSlotDuration; }
+  // Whether the queued bytes take over half of the unused limit.
+  [[nodiscard]] bool is_congested() const { return get_headroom() < queued_size_; }
+  // Without queued bytes in the last second, a token bucket keeps the cap by itself.
+  [[nodiscard]] bool has_headroom(DataSize size) const {
+    return slot_end_ - queue_time_ > 1s || get_headroom() >= size;
   }
+  // When `size` may fit next.
+  [[nodiscard]] TimePoint get_send_time(DataSize size) const { return has_headroom(size) ? kDistantPast : slot_end_; }
 
  private:
   static constexpr Duration kSlotDuration = 10ms;

@@ -21,12 +21,13 @@ struct alignas(kCacheLineSize) Connection {
   bool needs_status : 1 = false;
   bool has_sent_media : 1 = false;
   bool is_shed : 1 = false;
-  bool is_blocked : 1 = false;                         // By FlowControl.
-  bool needs_exact_timing : 1 = false;                 // Its newest request had a RequestTiming.
-  JobPriority job_priority = JobPriority::kSpareCopy;  // As JobSchedule::priority.
+  bool is_blocked : 1 = false;                             // By FlowControl.
+  bool needs_exact_timing : 1 = false;                     // Its newest request had a RequestTiming.
+  JobPriority job_priority : 3 = JobPriority::kSpareCopy;  // As JobSchedule::priority.
   std::uint8_t viewer_limit = 0;
   StreamIndex stream_index = 0;
   std::uint8_t proven_part_index = 0;
+  std::uint8_t extra_share_count = 0;  // In the SheddingOrder, beyond the first.
   ReportTotals report_totals;
   std::optional<IssuerId> issuer_id;  // Of an issued token.
   std::uint32_t status_sequence = 0;

@@ -23,9 +23,6 @@ constexpr double kCatchUpUtilization = 0.65;
 // Replication has priority, so on a seeder with a small cap it would otherwise leave nothing for viewers.
 constexpr double kMaxSeederShare = 0.5;
 
-// A smaller partial grant is not worth a connection's requests.
-constexpr DataRate kMinPartialRate = DataRate::from_kbps(50);
-
 // A viewer must be able to move the share of a failed sender to the others at once, and a large segment to one or two.
 constexpr double kBurstFactor = 4;
 constexpr DataRate kMinBurstRate = DataRate::from_mbps(3);

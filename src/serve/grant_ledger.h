@@ -14,6 +14,9 @@ inline constexpr double kNewViewerUtilization = 0.90;
 // The same for the CPU, of which a stall or a restart takes much for messages. Above it, their backlog may not drain.
 inline constexpr double kNewViewerCpuUtilization = 0.85;
 
+// A smaller partial grant is not worth a connection's requests.
+inline constexpr DataRate kMinPartialRate = DataRate::from_kbps(50);
+
 struct Grant {
   DataRate committed_rate;
   DataRate burst_rate;

@@ -24,6 +24,11 @@ constexpr Duration kOwnerQueueDuration = 500ms;
 constexpr Duration kHandshakeQueueDuration = 50ms;
 // On a small cap, even the smallest queue of handshake replies takes seconds to drain.
 constexpr Duration kMaxHandshakeDelay = 500ms;
+constexpr Duration kStalledHandshakeDelay = 100ms;
+// Of one token in a full queue.
+constexpr int kMaxOverflowCount = 4;
+// What media leaves of the window's headroom, so that it does not block heartbeats and Statuses.
+constexpr DataSize kControlHeadroom = kMaxIpMessageSize * 4;
 constexpr DataSize kMinQueueSize = kMaxIpPacketSize * 16;
 
 DataSize compute_queued_size(ByteView message) { return {static_cast<std::int64_t>(message.size()) + 48}; }
@@ -53,16 +58,17 @@ void PacedOutput::set_limit(TimePoint now, DataRate limit, DataRate grant_capaci
   bucket_.set_rate(now, limit * (1 - kJitterMargin) - batch_size * 2 / Duration{1s}, depth);
   window_.set_limit(now, limit * (1 - kJitterMargin) - batch_size / Duration{1s});
   set_share(control_bucket_, now, std::max(limit, grant_capacity) * kControlShare);
+  set_share(transport_bucket_, now, limit * kControlShare);
   set_share(unauthenticated_bucket_, now, limit * kUnauthenticatedShare);
   unauthenticated_reserve_ = std::max(kMaxIpPacketSize, limit * kUnauthenticatedShare * (kShareBucketDuration / 2));
   set_share(spare_bucket_, now, limit * kSpareShare);
   owner_queue_.max_size = std::max(kMinQueueSize, limit * kOwnerQueueDuration);
-  handshake_queue_.max_size = std::max(kMinQueueSize, limit * kHandshakeQueueDuration);
+  handshake_queue_.max_size = overflow_queue_.max_size = std::max(kMinQueueSize, limit * kHandshakeQueueDuration);
 }
 
 TimePoint PacedOutput::get_burst_time(int packet_count) const {
   const DataSize size = kMaxIpPacketSize * packet_count;
-  const TimePoint time = std::max(bucket_.get_refill_time(size), window_.get_send_time(size));
+  const TimePoint time = std::max(bucket_.get_refill_time(size), window_.get_send_time(size + kControlHeadroom));
   return get_train_time() == kNever ? time : std::max(time, get_train_time());
 }
 
@@ -94,6 +100,7 @@ DataSize PacedOutput::send_control(TimePoint now, const Endpoint& destination, B
 }
 
 void PacedOutput::send_owner_message(TimePoint now, const Endpoint& destination, ByteView message) {
+  window_.advance_time(now);
   if (owner_queue_.messages.empty() && get_message_time() <= now) {
     send_burst(now, {destination, {}, message}, 0);
   } else {
@@ -101,23 +108,39 @@ void PacedOutput::send_owner_message(TimePoint now, const Endpoint& destination,
   }
 }
 
-void PacedOutput::send_handshake_reply(TimePoint now, const Endpoint& destination, ByteView message) {
-  if (owner_queue_.messages.empty() && handshake_queue_.messages.empty() && get_control_time() <= now) {
+void PacedOutput::send_handshake_reply(TimePoint now, const Endpoint& destination, ByteView message,
+                                       std::uint64_t token_id) {
+  window_.advance_time(now);
+  if (owner_queue_.messages.empty() && !has_handshake_replies() && get_control_time() <= now) {
     send_control(now, destination, message);
-  } else {
-    handshake_queue_.push_message(now, destination, message);
+  } else if (can_queue_handshake_reply(token_id)) {
+    (handshake_queue_.has_space() ? handshake_queue_ : overflow_queue_)
+        .push_message(now, destination, message, token_id);
   }
 }
 
+bool PacedOutput::can_queue_handshake_reply(std::uint64_t token_id) const {
+  return handshake_queue_.has_space() ||
+         (overflow_queue_.has_space() &&
+          handshake_queue_.count_messages(token_id) + overflow_queue_.count_messages(token_id) < kMaxOverflowCount);
+}
+
+bool PacedOutput::has_stalled_handshake_reply(TimePoint now) const {
+  return !handshake_queue_.messages.empty() &&
+         now - handshake_queue_.messages.front().queue_time > kStalledHandshakeDelay;
+}
+
 void PacedOutput::send_unauthenticated_reply(TimePoint now, const Endpoint& destination, ByteView message) {
-  if (!bucket_.has_tokens(now, {0}) || !unauthenticated_bucket_.has_tokens(now, unauthenticated_reserve_)) return;
+  if (!can_send_packet(now) || !unauthenticated_bucket_.has_tokens(now, unauthenticated_reserve_)) return;
   unauthenticated_bucket_.consume_tokens(now, send_burst(now, {destination, {}, message}, 0));
 }
 
 bool PacedOutput::has_budget(TimePoint now, TrafficClass traffic_class) const {
+  if (!can_send_packet(now)) return false;
+  if (traffic_class == TrafficClass::kAuthenticated)
+    return !has_media_backlog_ || transport_bucket_.has_tokens(now, {0});
   const DataSize reserve = traffic_class == TrafficClass::kExcess ? unauthenticated_reserve_ : DataSize{};
-  return bucket_.has_tokens(now, {0}) && (traffic_class == TrafficClass::kAuthenticated || has_spare_capacity(now) ||
-                                          unauthenticated_bucket_.has_tokens(now, reserve));
+  return has_spare_capacity(now) || unauthenticated_bucket_.has_tokens(now, reserve);
 }
 
 void PacedOutput::consume_budget(TimePoint now, DataSize size, TrafficClass traffic_class) {
@@ -126,14 +149,21 @@ void PacedOutput::consume_budget(TimePoint now, DataSize size, TrafficClass traf
 }
 
 void PacedOutput::pace_reliable_size(TimePoint now, DataSize size, TrafficClass traffic_class) {
-  if (traffic_class != TrafficClass::kAuthenticated)
+  if (traffic_class != TrafficClass::kAuthenticated) {
     (has_spare_capacity(now) ? spare_bucket_ : unauthenticated_bucket_).consume_tokens(now, size);
+  } else if (has_media_backlog_) {
+    transport_bucket_.consume_tokens(now, size);
+  }
   bucket_.consume_tokens(now, size);
   sent_size_ += size;
 }
 
 bool PacedOutput::has_spare_capacity(TimePoint now) const {
   return !has_media_backlog_ && spare_bucket_.has_tokens(now, {0});
+}
+
+bool PacedOutput::can_send_packet(TimePoint now) const {
+  return bucket_.has_tokens(now, {0}) && window_.has_headroom(kMaxIpMessageSize * 2);
 }
 
 void PacedOutput::queue_train(TimePoint send_time, std::vector<QueuedMessage> messages) {
@@ -156,32 +186,49 @@ void PacedOutput::flush_owner_messages(TimePoint now) {
 }
 
 void PacedOutput::flush_handshake_replies(TimePoint now) {
-  for (; !handshake_queue_.messages.empty() && get_control_time() <= now; handshake_queue_.pop_message()) {
-    const QueuedMessage& message = handshake_queue_.messages.front();
+  while (has_handshake_replies() && get_control_time() <= now) {
+    was_overflow_last_ =
+        !overflow_queue_.messages.empty() && (!was_overflow_last_ || handshake_queue_.messages.empty());
+    MessageQueue& queue = was_overflow_last_ ? overflow_queue_ : handshake_queue_;
+    const QueuedMessage& message = queue.messages.front();
     if (now - message.queue_time <= kMaxHandshakeDelay) send_control(now, message.destination, message.payload);
+    queue.pop_message();
   }
 }
 
 TimePoint PacedOutput::get_queue_timeout() const {
   return std::min({owner_queue_.messages.empty() ? kNever : get_message_time(), get_train_time(),
-                   handshake_queue_.messages.empty() ? kNever : get_control_time()});
+                   has_handshake_replies() ? get_control_time() : kNever});
 }
 
 TimePoint PacedOutput::get_train_time() const {
-  return train_.empty() ? kNever : std::max(train_send_time_, bucket_.get_refill_time(train_size_));
+  return train_.empty()
+             ? kNever
+             : std::max({train_send_time_, bucket_.get_refill_time(train_size_), window_.get_send_time(train_size_)});
 }
 
 // A message of any size then overdraws the bucket by no more than a Status does.
-TimePoint PacedOutput::get_message_time() const { return bucket_.get_refill_time(kMaxIpMessageSize - kMaxStatusSize); }
+TimePoint PacedOutput::get_message_time() const {
+  return std::max(bucket_.get_refill_time(kMaxIpMessageSize - kMaxStatusSize),
+                  window_.get_send_time(kMaxIpMessageSize));
+}
 
-void PacedOutput::MessageQueue::push_message(TimePoint now, const Endpoint& destination, ByteView message) {
+int PacedOutput::MessageQueue::count_messages(std::uint64_t token_id) const {
+  const auto entry = counts_by_token.find(token_id);
+  return entry == counts_by_token.end() ? 0 : entry->second;
+}
+
+void PacedOutput::MessageQueue::push_message(TimePoint now, const Endpoint& destination, ByteView message,
+                                             std::uint64_t token_id) {
   if (!has_space()) return;
-  messages.push_back({destination, Bytes(message.begin(), message.end()), now});
+  messages.push_back({destination, Bytes(message.begin(), message.end()), now, token_id});
+  ++counts_by_token[token_id];
   size += compute_queued_size(message);
 }
 
 void PacedOutput::MessageQueue::pop_message() {
   size -= compute_queued_size(messages.front().payload);
+  if (--counts_by_token[messages.front().token_id] == 0) counts_by_token.erase(messages.front().token_id);
   messages.pop_front();
 }
 

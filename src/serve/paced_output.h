@@ -1,6 +1,8 @@
 // Everything that a server sends passes through one token bucket, which both paces it and keeps the upload cap.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <list>
 #include <vector>
@@ -28,6 +30,7 @@ struct QueuedMessage {
   Endpoint destination;
   Bytes payload;
   TimePoint queue_time{};
+  std::uint64_t token_id = 0;
 };
 
 class PacedOutput final : public TransportBudget {
@@ -60,8 +63,11 @@ class PacedOutput final : public TransportBudget {
 
   // These two send `message` now or queue it. They drop it if their queue is full, and a reply once it is stale.
   void send_owner_message(TimePoint now, const Endpoint& destination, ByteView message);
-  void send_handshake_reply(TimePoint now, const Endpoint& destination, ByteView message);
-  [[nodiscard]] bool can_queue_handshake_reply() const { return handshake_queue_.has_space(); }
+  // A token that has few queued replies passes a queue that others have filled.
+  void send_handshake_reply(TimePoint now, const Endpoint& destination, ByteView message, std::uint64_t token_id = 0);
+  [[nodiscard]] bool can_queue_handshake_reply(std::uint64_t token_id = 0) const;
+  // Whether other messages have left no rate for the queued replies for a while.
+  [[nodiscard]] bool has_stalled_handshake_reply(TimePoint now) const;
   // Sends `message` now or drops it: anyone can cause such replies, so they have a small budget of their own.
   void send_unauthenticated_reply(TimePoint now, const Endpoint& destination, ByteView message);
 
@@ -78,13 +84,15 @@ class PacedOutput final : public TransportBudget {
   [[nodiscard]] bool has_budget(TimePoint now, TrafficClass traffic_class) const override;
   void consume_budget(TimePoint now, DataSize size, TrafficClass traffic_class) override;
   void add_burst_overhead(DataSize size) override {
-    consume_budget(bucket_.get_update_time(), size, TrafficClass::kAuthenticated);
+    pace_reliable_overhead(size);
+    window_.add_sent_size(bucket_.get_update_time(), size);
   }
 
   // For a reliable transport. Its bytes are paced when they are written, but enter the window when they are sent.
   void pace_reliable_size(TimePoint now, DataSize size, TrafficClass traffic_class);
   void pace_reliable_overhead(DataSize size) {
-    pace_reliable_size(bucket_.get_update_time(), size, TrafficClass::kAuthenticated);
+    bucket_.consume_tokens(bucket_.get_update_time(), size);
+    sent_size_ += size;
   }
   CapWindow& get_window() { return window_; }
 
@@ -95,13 +103,20 @@ class PacedOutput final : public TransportBudget {
     std::list<QueuedMessage> messages;
     DataSize size;
     DataSize max_size;
+    absl::flat_hash_map<std::uint64_t, int> counts_by_token;
 
+    [[nodiscard]] int count_messages(std::uint64_t token_id) const;
     [[nodiscard]] bool has_space() const { return size < max_size; }
-    void push_message(TimePoint now, const Endpoint& destination, ByteView message);
+    void push_message(TimePoint now, const Endpoint& destination, ByteView message, std::uint64_t token_id = 0);
     void pop_message();
   };
 
   [[nodiscard]] bool has_spare_capacity(TimePoint now) const;
+  // Whether the cap has room for a packet that is not queued.
+  [[nodiscard]] bool can_send_packet(TimePoint now) const;
+  [[nodiscard]] bool has_handshake_replies() const {
+    return !handshake_queue_.messages.empty() || !overflow_queue_.messages.empty();
+  }
   [[nodiscard]] TimePoint get_message_time() const;
   [[nodiscard]] TimePoint get_train_time() const;
 
@@ -109,6 +124,7 @@ class PacedOutput final : public TransportBudget {
   TokenBucket bucket_;
   CapWindow window_;
   TokenBucket control_bucket_;
+  TokenBucket transport_bucket_;  // For the own packets of authenticated sessions, while media waits.
   TokenBucket unauthenticated_bucket_;
   DataSize unauthenticated_reserve_;  // The level of that bucket below which kExcess gets nothing.
   TokenBucket spare_bucket_;
@@ -117,6 +133,8 @@ class PacedOutput final : public TransportBudget {
   DataSize sent_size_;
   MessageQueue owner_queue_;
   MessageQueue handshake_queue_;
+  MessageQueue overflow_queue_;  // The replies that pass it. The two take turns.
+  bool was_overflow_last_ = false;
   std::vector<QueuedMessage> train_;
   DataSize train_size_;
   TimePoint train_send_time_;

@@ -9,7 +9,18 @@ namespace {
 constexpr Duration kNewMemberDuration = 3s;
 // Longer than the range of JobSchedule::due_deadline, so that adding it moves a connection to the next priority class.
 constexpr Duration kPriorityClassOffset = 1h;
-enum PriorityClass : std::uint8_t { kSeederClass, kViewerClass, kExcessClass, kNewSessionClass, kSpareClass };
+enum PriorityClass : std::uint8_t {
+  kSeederClass,
+  kViewerClass,
+  kTokenExcessClass,
+  kExcessClass,
+  kNewSessionClass,
+  kSpareClass
+};
+// All connections of a token return to their class together, so this bounds the work for that.
+constexpr Duration kMinTokenExcessDuration = 100ms;
+// A Status that has waited this long shows that they have a backlog.
+constexpr Duration kMaxStatusDelay = 100ms;
 // While the CPU is scarce, between a viewer's last Status and an announcement.
 constexpr Duration kMinAnnouncementInterval = 500ms;
 // The same for a successor's first two segments, whose parts arrive all at once.
@@ -151,14 +162,32 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   exact_timers_.set_time(index, connection.needs_exact_timing ? schedule.next_due_time : kNever);
   ready_.set_time(index, priority);
   stream.waiting_connections.set_time(index, schedule.is_waiting_for_content ? TimePoint{} : kNever);
-  if (can_send_status == statuses_.has_index(index)) return;
+  if (!can_send_status) {
+    statuses_.remove_index(index);
+    excess_statuses_.remove_index(index);
+  } else if (!statuses_.has_index(index) && !excess_statuses_.has_index(index)) {
+    queue_status(now, index);
+  }
+}
+
+void SendScheduler::queue_status(TimePoint now, std::uint32_t index) {
+  const Connection& connection = connections_[index];
   // A viewer's urgent Statuses are the one with its first grant, the one that ends it, and one after a long silence.
   const bool is_urgent = connection.role == Claims::Role::kSeeder || connection.status_sequence == 0 ||
                          connection.is_shed || now - connection.status_time > kMaxStatusSilence;
+  // A grant pays for the Statuses of its message rate. Further ones must not delay those, or handshakes. A CPU backlog
+  // delays all alike, and has its own limits.
+  if (connection.role == Claims::Role::kViewer && connection.status_sequence > 0 && !connection.is_shed &&
+      !is_cpu_bound_ &&
+      (!excess_statuses_.is_empty() || statuses_.get_first_time() < now - kMaxStatusDelay ||
+       output_.has_stalled_handshake_reply(now)) &&
+      (connection.grant.committed_rate < kMinPartialRate || connection.message_budget.is_exhausted(now))) {
+    return excess_statuses_.set_time(index, now);
+  }
   const TimePoint status_priority =
       is_urgent && is_cpu_bound_ ? now - kPriorityClassOffset * (connection.role == Claims::Role::kSeeder ? 2 : 1)
                                  : now;
-  statuses_.set_time(index, can_send_status ? status_priority : kNever);
+  statuses_.set_time(index, status_priority);
 }
 
 TimePoint SendScheduler::compute_priority(TimePoint now, const Connection& connection, TimePoint deadline,
@@ -175,6 +204,9 @@ TimePoint SendScheduler::compute_priority(TimePoint now, const Connection& conne
   if (refill_time > now) {
     priority_class = kExcessClass;
     timer = std::min(timer, refill_time);
+  } else if (is_viewer && token_pacer_.get_refill_time(connection.session.token_id) > now) {
+    priority_class = kTokenExcessClass;
+    timer = std::min(timer, now + kMinTokenExcessDuration);
   }
   return deadline + priority_class * kPriorityClassOffset;
 }
@@ -217,8 +249,8 @@ void SendScheduler::set_announcements(std::uint32_t index, bool needs_announceme
 
 void SendScheduler::remove_connection(std::uint32_t index) {
   ServedStream& stream = streams_[connections_[index].stream_index];
-  for (IndexedHeap* heap :
-       {&timers_, &exact_timers_, &ready_, &statuses_, &stream.waiting_connections, &stream.subscribers})
+  for (IndexedHeap* heap : {&timers_, &exact_timers_, &ready_, &statuses_, &excess_statuses_,
+                            &stream.waiting_connections, &stream.subscribers})
     heap->remove_index(index);
 }
 
@@ -272,10 +304,10 @@ void SendScheduler::update_backlog(TimePoint now) {
 }
 
 TimePoint SendScheduler::get_next_timeout() const {
-  return std::min({timers_.get_first_time(), burst_time_, output_.get_queue_timeout(),
-                   statuses_.is_empty()
-                       ? kNever
-                       : std::max({statuses_.get_first_time(), control_time_, output_.get_control_time()})});
+  const TimePoint status_time = std::min(statuses_.get_first_time(), excess_statuses_.get_first_time());
+  return std::min(
+      {timers_.get_first_time(), burst_time_, output_.get_queue_timeout(),
+       status_time == kNever ? kNever : std::max({status_time, control_time_, output_.get_control_time()})});
 }
 
 void SendScheduler::send_bursts(TimePoint now) {
@@ -332,6 +364,9 @@ void SendScheduler::charge_burst(TimePoint now, Connection& connection, DataSize
   if (connection.role == Claims::Role::kViewer && !is_saturated(now)) return;
   if (connection.job_priority == JobPriority::kLive && connection.committed_bucket.has_tokens(now, {1})) {
     connection.committed_bucket.consume_tokens(now, size);
+    const std::uint64_t token_id = connection.session.token_id;
+    if (connection.role == Claims::Role::kViewer && tokens_.has_several_tokens())
+      token_pacer_.add_sent_size(now, token_id, tokens_.get_usage(token_id), size);
   } else if (connection.role == Claims::Role::kSeeder && replication_bucket_.has_tokens(now, {1})) {
     replication_bucket_.consume_tokens(now, size);
   }
@@ -357,22 +392,27 @@ DataSize SendScheduler::send_burst(TimePoint now, Connection& connection, const 
 }
 
 void SendScheduler::send_control_messages(TimePoint now) {
+  send_statuses(now, statuses_);
+  output_.flush_handshake_replies(now);
+  send_statuses(now, excess_statuses_);
+}
+
+void SendScheduler::send_statuses(TimePoint now, IndexedHeap& queue) {
   const bool has_backlog = cpu_backlog_time_ != kNever || receive_delay_ > kMinBacklog;
-  for (int count = 0; !statuses_.is_empty() && std::max(control_time_, output_.get_control_time()) <= now; ++count) {
-    const bool is_urgent = statuses_.get_first_time() <= now - kPriorityClassOffset;
+  for (int count = 0; !queue.is_empty() && std::max(control_time_, output_.get_control_time()) <= now; ++count) {
+    const bool is_urgent = queue.get_first_time() <= now - kPriorityClassOffset;
     if (count >= (has_backlog && !is_urgent ? kMaxBackloggedStatusCount : kMaxBurstCount)) {
       control_time_ = now + 1us;
       break;
     }
-    const std::uint32_t index = statuses_.get_first_index();
+    const std::uint32_t index = queue.get_first_index();
     Connection& connection = connections_[index];
     MessageBuffer buffer;
     const ByteView status = encode_status(now, connection, {}, buffer);
     connection.sent_counter.add_size(now, output_.send_control(now, connection.endpoint, status));
     ++statistics_.lone_status_count;
-    statuses_.remove_index(index);
+    queue.remove_index(index);
   }
-  output_.flush_handshake_replies(now);
 }
 
 // A CPU backlog sends no notices, so it tells a viewer in advance how long its next job will wait.

@@ -2,7 +2,8 @@
 //
 // Connections with a due job are served by priority class, then by earliest deadline, which JobList limits to 1 s after
 // the job became due, and moves 1 s earlier for a repair. The classes are: seeders within their committed rate or a
-// share that all seeders have in common, viewers within their committed rate, everything above those, and spare jobs.
+// share that all seeders have in common, viewers within their committed rate, those of them whose token exceeds the sum
+// of its rates, everything above those rates, and spare jobs.
 // While the CPU is the scarcer resource, a viewer above its message rate counts as above its committed rate, and new
 // sessions come after it, so that admitting too many harms only the latest.
 #pragma once
@@ -13,15 +14,16 @@
 #include "serve/paced_output.h"
 #include "serve/server_statistics.h"
 #include "serve/stream_table.h"
+#include "serve/token_pacer.h"
 
 namespace braidcast {
 
 // Connections are identified by their index in `connections`. The constructor's arguments must outlive the scheduler.
 class SendScheduler {
  public:
-  SendScheduler(std::vector<Connection>& connections, StreamTable& streams, PacedOutput& output,
-                ServerStatistics& statistics)
-      : connections_(connections), streams_(streams), output_(output), statistics_(statistics) {}
+  SendScheduler(std::vector<Connection>& connections, StreamTable& streams, const SheddingOrder& tokens,
+                PacedOutput& output, ServerStatistics& statistics)
+      : connections_(connections), streams_(streams), tokens_(tokens), output_(output), statistics_(statistics) {}
 
   void set_content(TimePoint now, std::shared_ptr<const ServerContent> content);
   // Requires that the stream has no connection.
@@ -90,7 +92,9 @@ class SendScheduler {
   void charge_burst(TimePoint now, Connection& connection, DataSize size);
   // From when the connection is within a rate that has priority.
   [[nodiscard]] TimePoint get_refill_time(const Connection& connection) const;
+  void queue_status(TimePoint now, std::uint32_t index);
   void send_control_messages(TimePoint now);
+  void send_statuses(TimePoint now, IndexedHeap& queue);
   [[nodiscard]] Duration compute_backlog(TimePoint now, const Connection& connection) const;
   // Adds the ingest record of the edge to a viewer's `status`, or removes the edge, unless the viewer knows it.
   void prove_edge(TimePoint now, Connection& connection, Status& status) const;
@@ -98,6 +102,7 @@ class SendScheduler {
 
   std::vector<Connection>& connections_;
   StreamTable& streams_;
+  const SheddingOrder& tokens_;
   PacedOutput& output_;
   ServerStatistics& statistics_;
   FlowControl* flow_control_ = nullptr;
@@ -111,11 +116,13 @@ class SendScheduler {
   Duration viewer_delay_{};         // The lateness of the latest bursts, with 0 for those of new sessions.
   TokenBucket replication_bucket_;  // Shared by the seeders that are above their committed rates.
   TokenBucket restoration_bucket_;  // The same, but only for restoration jobs, which are charged to both.
+  TokenPacer token_pacer_;
 
-  IndexedHeap timers_;        // All connections.
-  IndexedHeap exact_timers_;  // Those that need exact timing, by their next job.
-  IndexedHeap ready_;         // Those with a due job, by priority.
-  IndexedHeap statuses_;      // Those that need a Status: the urgent ones, then the oldest.
+  IndexedHeap timers_;           // All connections.
+  IndexedHeap exact_timers_;     // Those that need exact timing, by their next job.
+  IndexedHeap ready_;            // Those with a due job, by priority.
+  IndexedHeap statuses_;         // Those that need a Status: the urgent ones, then the oldest.
+  IndexedHeap excess_statuses_;  // The same for viewers above their message rate, while Statuses have a backlog.
   std::vector<IndexedHeap::Entry> scratch_entries_;
   TimePoint burst_time_ = kNever;            // When send_bursts can next make progress.
   TimePoint rate_limit_time_ = kNever;       // Since when due bursts have been waiting for the rate limit.

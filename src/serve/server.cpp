@@ -18,7 +18,7 @@ constexpr Duration kStallGracePeriod = 1s;
 constexpr Duration kMinCorruptionReportInterval = 200ms;
 
 // Each token in the statistics is a time series, so it must be a rare one.
-constexpr int kMinBusyTokenConnectionCount = 8;
+constexpr int kMinBusyTokenShareCount = 8;
 
 // A fall of the link's measured rate to below this ratio explains the loss so far.
 constexpr double kSignificantRateRatio = 0.9;
@@ -43,7 +43,7 @@ Server::Server(const ServerConfig& config, NodeOutput& output)
       member_sampler_(derive_random_seed(config.entropy, "server member sample")),
       ledger_(config.accepts_viewers),
       output_(output),
-      scheduler_(connections_, streams_, output_, statistics_) {
+      scheduler_(connections_, streams_, shedding_order_, output_, statistics_) {
   if (upload_cap_ < kMinUploadRate) {
     throw UserError("the upload cap is {} Mbit/s; expected at least {} Mbit/s", upload_cap_.to_mbps(),
                     kMinUploadRate.to_mbps());
@@ -194,8 +194,8 @@ ServerStatistics Server::get_statistics() const {
     statistics.available_rate = statistics.unreserved_rate;
   if (const auto index = shedding_order_.find_first_connection()) {
     const std::uint64_t token_id = connections_[*index].session.token_id;
-    const int connection_count = shedding_order_.count_connections(token_id);
-    if (connection_count >= kMinBusyTokenConnectionCount) statistics.busiest_token = {connection_count, token_id};
+    const int share_count = shedding_order_.get_usage(token_id).share_count;
+    if (share_count >= kMinBusyTokenShareCount) statistics.busiest_token = {share_count, token_id};
   }
   statistics.excess_loss = estimator_.get_reported_loss();
   statistics.has_probe_loss = host_state_.may_drop_packets;
@@ -250,6 +250,7 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
     connection.request_time = arrival_time;
     apply_newest_request(now, *request, *index);
     if (request->is_closing) return close_connection(now, *index);
+    authenticate_session(now, connection.endpoint, {connection.session.token_id, /*has_connection=*/true});
   }
   for (const JobId id : request->canceled_jobs) connection.jobs.cancel_job(id);
   // A seeder without a committed rate is served with what viewers leave, so that a full server still replicates.
@@ -306,7 +307,8 @@ void Server::assign_claims(TimePoint now, const Claims& claims, std::uint32_t in
   connection.end_time = authenticator_.get_expiry_time(claims);
   connection.session.token_id = claims.token_id;
   viewer_reporter_.add_connection(now, claims);
-  if (claims.role == Claims::Role::kViewer) shedding_order_.add_connection(connection.session, index);
+  if (claims.role == Claims::Role::kViewer)
+    shedding_order_.add_connection(connection.session, index, claims.viewer_limit);
 }
 
 bool Server::rebind_connection(TimePoint now, const Datagram& datagram, const ConnectionRebinding& rebinding,
@@ -319,10 +321,9 @@ bool Server::rebind_connection(TimePoint now, const Datagram& datagram, const Co
     close_connection(now, index);
     return false;
   }
-  shedding_order_.add_committed_rate(connection.session.token_id, DataRate{} - connection.grant.committed_rate);
-  shedding_order_.remove_connection(connection.session, index);
+  remove_from_shedding_order(index);
   assign_claims(now, rebinding.claims, index);
-  shedding_order_.add_committed_rate(connection.session.token_id, connection.grant.committed_rate);
+  shedding_order_.add_usage(connection.session.token_id, connection.grant.committed_rate, connection.extra_share_count);
 
   connection.needs_status = true;
   connection.newest_sent_commit = connection.proven_segment = 0;
@@ -339,6 +340,7 @@ bool Server::migrate_connection(TimePoint now, const Endpoint& source, const Req
   if (request.sequence < connection.requests.get_highest()) return false;
   if (request.address_token &&
       authenticator_.verify_address_token(now, source, connection.id, *request.address_token)) {
+    reserve_transport_overhead(now, connection, {});
     connection.endpoint = source;
     connection.is_blocked = false;
     connection.needs_status = true;
@@ -347,7 +349,8 @@ bool Server::migrate_connection(TimePoint now, const Endpoint& source, const Req
   // The request is not consumed: it may be a copy that a third party sent ahead of the original.
   MessageBuffer buffer;
   const Challenge challenge{authenticator_.create_address_token(now, source, connection.id)};
-  output_.send_handshake_reply(now, source, encode_message(challenge, connection.key, buffer));
+  output_.send_handshake_reply(now, source, encode_message(challenge, connection.key, buffer),
+                               connection.session.token_id);
   return false;
 }
 
@@ -361,7 +364,7 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
   connection.jobs.set_play_time_order(connection.role == Claims::Role::kViewer && ledger_.is_cpu_bound());
   scheduler_.set_announcements(index, request.needs_announcements);
   update_grant(now, request, connection);
-  reserve_transport_overhead(now, connection);
+  reserve_transport_overhead(now, connection, connection.grant.committed_rate);
 
   streams_[connection.stream_index].reported_counts +=
       connection.report_totals.apply_report(request.report, statistics_);
@@ -380,12 +383,17 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
   }
 }
 
+void Server::authenticate_session(TimePoint now, const Endpoint& peer, const SessionProof& proof) {
+  if (SessionRegistry* sessions = session_registries_[static_cast<std::size_t>(peer.transport)])
+    sessions->authenticate_session(now, peer, proof);
+}
+
 void Server::close_connection(TimePoint now, std::uint32_t index) {
   Connection& connection = connections_[index];
   session_recorder_.remove_connection(connection.id, find_connection_end(now, connection));
   scheduler_.remove_connection(index);
   release_grant(index);
-  reserve_transport_overhead(now, connection);
+  reserve_transport_overhead(now, connection, {});
   authenticator_.retire_connection_id(now, connection.open_time, connection.id);
   connection_indexes_.erase(connection.id);
   --(connection.role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count);
@@ -430,10 +438,9 @@ void Server::update_estimates(TimePoint now) {
   if (estimator_.update_estimate(now, output_.get_sent_size(), link_rate)) update_limits(now);
 }
 
-void Server::reserve_transport_overhead(TimePoint now, const Connection& connection) {
+void Server::reserve_transport_overhead(TimePoint now, const Connection& connection, DataRate committed_rate) {
   if (flow_control_ == nullptr || (!connection.endpoint.is_reliable() && transport_overhead_ == DataRate{})) return;
-  const DataRate overhead =
-      flow_control_->reserve_overhead(connection.endpoint, connection.id, connection.grant.committed_rate);
+  const DataRate overhead = flow_control_->reserve_overhead(connection.endpoint, connection.id, committed_rate);
   if (std::exchange(transport_overhead_, overhead) != overhead) update_limits(now);
 }
 

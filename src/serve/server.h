@@ -6,6 +6,7 @@
 
 #include "protocol/control_messages.h"
 #include "protocol/node.h"
+#include "protocol/session_rules.h"
 #include "serve/authenticator.h"
 #include "serve/capacity_estimator.h"
 #include "serve/corruption_monitor.h"
@@ -62,6 +63,10 @@ class Server final : public ContentSink {
   // For a driver with a reliable transport. Null detaches it.
   void set_flow_control(FlowControl* flow_control) { scheduler_.set_flow_control(flow_control_ = flow_control); }
   void resume_connection(TimePoint now, ConnectionId id);
+  // `sessions` are those at the endpoints of `transport`. Null detaches them.
+  void set_session_registry(Transport transport, SessionRegistry* sessions) {
+    session_registries_.at(static_cast<std::size_t>(transport)) = sessions;
+  }
 
   // Optional: speeds up the calls of receive_datagram for `datagrams`.
   void prefetch_connections(std::span<const Datagram> datagrams) const;
@@ -102,6 +107,7 @@ class Server final : public ContentSink {
   // Moves the connection to `source`, or sends a Challenge there and returns false.
   bool migrate_connection(TimePoint now, const Endpoint& source, const Request& request, Connection& connection);
   void apply_newest_request(TimePoint now, const Request& request, std::uint32_t index);
+  void authenticate_session(TimePoint now, const Endpoint& peer, const SessionProof& proof);
   void close_connection(TimePoint now, std::uint32_t index);
   [[nodiscard]] ConnectionEnd find_connection_end(TimePoint now, const Connection& connection) const;
   void close_denied_connections(TimePoint now);
@@ -124,13 +130,15 @@ class Server final : public ContentSink {
   [[nodiscard]] DataRate compute_offer(const Hello& hello) const;
   void record_offer(TimePoint now, const Hello& hello, Duration hello_age);
   Duration assign_retry_delay(TimePoint now, bool is_playing, double retries_per_second);
-  [[nodiscard]] bool can_displace_later_session(const Connection& connection) const;
+  // The committed rate up to which the session's age lets `connection` shed the first connection of the order.
+  [[nodiscard]] DataRate compute_seniority_rate(const Connection& connection, DataRate share_rate) const;
   // Whether the client may take the place of another token's connection.
   [[nodiscard]] bool can_displace(const Claims& claims) const;
   [[nodiscard]] bool can_open_connection(const Claims& claims) const;
   void update_grant(TimePoint now, const Request& request, Connection& connection);
   void release_grant(std::uint32_t index);
-  void reserve_transport_overhead(TimePoint now, const Connection& connection);
+  void remove_from_shedding_order(std::uint32_t index);
+  void reserve_transport_overhead(TimePoint now, const Connection& connection, DataRate committed_rate);
   void shed_new_sessions(TimePoint now);
   // Ends the first connection of the shedding order. Returns false if there is none.
   bool shed_connection(TimePoint now);
@@ -141,7 +149,8 @@ class Server final : public ContentSink {
   DataRate upload_cap_;
   UploadBudget upload_budget_;
   FlowControl* flow_control_ = nullptr;
-  DataRate transport_overhead_;  // Not available for grants.
+  std::array<SessionRegistry*, 2> session_registries_{};  // By Transport.
+  DataRate transport_overhead_;                           // Not available for grants.
   HostState host_state_;
   StreamTable streams_;
   ServerStatistics statistics_;

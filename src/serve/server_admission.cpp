@@ -93,7 +93,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   const StreamNumber stream = peek_stream(datagram.payload).value_or(kDefaultStream);
   if (hello_age > kMinQueuedHelloAge && hello_filter_.has_welcome_after(arrival_time, datagram.source, stream)) return;
   const auto hello = decode_message<Hello>(datagram.payload);
-  if (!hello || !output_.can_queue_handshake_reply()) return;
+  if (!hello || !output_.can_queue_handshake_reply(hello->claims.token_id)) return;
   const ServerContent* stream_content = find_content(stream);
   const bool accepts_clients = stream_content != nullptr && is_accepting(*stream_content);
   const DataRate available_rate = accepts_clients ? compute_offer(*hello) : DataRate{};
@@ -111,6 +111,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   const auto denial = find_denial(datagram, hello->claims);
   if (denial && std::holds_alternative<MessageKey>(result)) result = *denial;
   if (const auto* reason = std::get_if<Refusal::Reason>(&result)) return refuse_hello(now, datagram, *hello, *reason);
+  if (hello->claims.is_in_session) authenticate_session(now, datagram.source, {hello->claims.token_id});
   if (hello->stream_list_cursor) return send_stream_list(now, datagram, *hello, std::get<MessageKey>(result));
 
   const ServerContent& content = *streams_[streams_.find_index(stream).value()].content;
@@ -152,7 +153,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   const ByteView message =
       encode_welcome_within_limit(welcome, datagram.payload.size(), std::get<MessageKey>(result), buffer);
   if (!message.empty()) {
-    output_.send_handshake_reply(now, datagram.source, message);
+    output_.send_handshake_reply(now, datagram.source, message, hello->claims.token_id);
   }
 }
 
@@ -162,7 +163,7 @@ void Server::send_stream_list(TimePoint now, const Datagram& datagram, const Hel
   truncate_stream_list(list, datagram.payload.size());
   cpu_.add_setup_work(kWelcomeCost);
   MessageBuffer buffer;
-  output_.send_handshake_reply(now, datagram.source, encode_message(list, key, buffer));
+  output_.send_handshake_reply(now, datagram.source, encode_message(list, key, buffer), hello.claims.token_id);
 }
 
 const SeederKey* Server::find_stream_key(const Datagram& datagram) const {
@@ -228,11 +229,16 @@ bool Server::can_displace(const Claims& claims) const {
   return claims.role == Claims::Role::kViewer && shedding_order_.can_displace(claims.token_id);
 }
 
-// A lack of CPU time has its own shedding, which leaves room for the backlog.
-bool Server::can_displace_later_session(const Connection& connection) const {
+DataRate Server::compute_seniority_rate(const Connection& connection, DataRate share_rate) const {
   const std::optional<std::uint32_t> index = shedding_order_.find_first_connection();
-  return connection.role == Claims::Role::kViewer && !ledger_.is_cpu_bound() && index &&
-         connections_[*index].session.start_time > connection.session.start_time;
+  // A lack of CPU time has its own shedding, which leaves room for the backlog.
+  if (connection.role != Claims::Role::kViewer || ledger_.is_cpu_bound() || !index) return {};
+  const ViewerSession& first_session = connections_[*index].session;
+  if (first_session.start_time <= connection.session.start_time) return {};
+  if (first_session.token_id == connection.session.token_id) return kMaxDisplacedRate;
+  // The age is only a claim, so it takes from another token no more than one share for each permitted viewer.
+  const TokenUsage usage = shedding_order_.get_usage(connection.session.token_id);
+  return usage.viewer_limit == 0 || usage.share_count <= usage.viewer_limit ? share_rate : DataRate{};
 }
 
 bool Server::can_open_connection(const Claims& claims) const {
@@ -250,15 +256,16 @@ void Server::update_grant(TimePoint now, const Request& request, Connection& con
       request.is_playing && !must_yield && !(ledger_.is_cpu_bound() && connection.session.is_new(now));
   GrantRequest grant_request{connection.role, request.desired_rate, is_playing};
   grant_request.can_grow = is_accepting(content);
-  const DataRate missing_rate = std::min(request.desired_rate, kMaxDisplacedRate) - previous_rate;
+  const DataRate share_rate = get_share_rate(content.window.get_media_rate());
+  const DataRate missing_rate =
+      std::min({request.desired_rate, kMaxDisplacedRate, share_rate * kMaxOrdinaryShareCount}) - previous_rate;
   const DataRate available_rate = ledger_.get_available_rate(connection.role, is_playing);
   if (grant_request.can_grow && !must_yield && missing_rate > available_rate) {
     const DataRate total_rate = ledger_.get_committed_rate();
-    const DataRate required_rate = std::min(request.required_rate - previous_rate, missing_rate);
     const auto has_precedence = [&] {
-      return is_playing &&
-             std::max(available_rate, grant_request.displaced_rate) + kRequiredRateTolerance < required_rate &&
-             can_displace_later_session(connection);
+      const DataRate required_rate = std::min(request.required_rate, compute_seniority_rate(connection, share_rate));
+      return is_playing && std::max(available_rate, grant_request.displaced_rate) + kRequiredRateTolerance <
+                               std::min(required_rate - previous_rate, missing_rate);
     };
     while (grant_request.displaced_rate < missing_rate &&
            (can_displace({connection.role, connection.session.token_id}) || has_precedence())) {
@@ -269,21 +276,29 @@ void Server::update_grant(TimePoint now, const Request& request, Connection& con
   ledger_.update_grant(now, grant_request, connection.grant);
 
   const DataRate rate = connection.grant.committed_rate;
+  const bool is_seeder = connection.role == Claims::Role::kSeeder;
+  const auto extra_share_count = static_cast<std::uint8_t>(std::min<double>(rate / share_rate, UINT8_MAX));
+  if (!is_seeder && (rate != previous_rate || extra_share_count != connection.extra_share_count)) {
+    shedding_order_.add_usage(connection.session.token_id, rate - previous_rate,
+                              extra_share_count - std::exchange(connection.extra_share_count, extra_share_count));
+  }
   if (rate == previous_rate) return;
   if (previous_rate == DataRate{}) cpu_.add_setup_work(kOpeningCost);
-  const bool is_seeder = connection.role == Claims::Role::kSeeder;
   const Duration viewer_duration = ledger_.is_cpu_bound() ? kCpuBoundViewerBucketDuration : kViewerBucketDuration;
   connection.committed_bucket.set_rate(now, rate, rate * (is_seeder ? kSeederBucketDuration : viewer_duration));
-  if (!is_seeder) shedding_order_.add_committed_rate(connection.session.token_id, rate - previous_rate);
 }
 
 void Server::release_grant(std::uint32_t index) {
   Connection& connection = connections_[index];
-  if (connection.role == Claims::Role::kViewer && !connection.is_shed) {
-    shedding_order_.add_committed_rate(connection.session.token_id, DataRate{} - connection.grant.committed_rate);
-    shedding_order_.remove_connection(connection.session, index);
-  }
+  if (connection.role == Claims::Role::kViewer && !connection.is_shed) remove_from_shedding_order(index);
   ledger_.release_grant(connection.role, connection.grant);
+}
+
+void Server::remove_from_shedding_order(std::uint32_t index) {
+  const Connection& connection = connections_[index];
+  shedding_order_.add_usage(connection.session.token_id, DataRate{} - connection.grant.committed_rate,
+                            -connection.extra_share_count);
+  shedding_order_.remove_connection(connection.session, index);
 }
 
 bool Server::shed_connection(TimePoint now) {

@@ -38,7 +38,7 @@ struct ServerStatistics {
   double core_utilization = 0;  // Includes the system calls of processes that would yield the core.
   DataRate available_rate;      // To new viewers.
   DataRate unreserved_rate;     // The same, also while no stream accepts them.
-  std::pair<int, std::uint64_t> busiest_token;  // Its connection count and its ID, or 0 if no token has many.
+  std::pair<int, std::uint64_t> busiest_token;  // Its share count and its ID, or 0 if no token has many.
   DataSize sent_size;
   std::uint64_t viewer_hello_count = 0;  // Those answered with a Welcome.
   std::uint64_t cyclic_probe_count = 0;  // Those with a `probe_cycle_size`.

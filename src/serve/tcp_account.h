@@ -1,5 +1,9 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
+#include <optional>
+
 #include "serve/paced_output.h"
 
 namespace braidcast {
@@ -13,16 +17,40 @@ struct TcpSendState {
   double ip_size_ratio = 1;  // Of a full packet to its payload.
   Duration idle_duration{};  // Since data was last sent.
   Duration min_rtt{};
+  std::uint64_t acknowledged_size = 0;  // Payload, since the start.
 };
 
+// The sums over the TCP connections of one token.
+struct TcpTotals {
+  DataSize queued_size;
+  DataRate committed_rate;
+  int account_count = 0;
+};
+// By token ID. The connections that have shown no token share the entry without one.
+using TcpLedger = absl::node_hash_map<std::optional<std::uint64_t>, TcpTotals>;
+
 // Counts one TCP connection against its server's upload cap. Performs no I/O.
+//
+// Queued bytes reserve the cap for as long as the peer leaves them unread. While the CapWindow is congested, a token
+// may therefore queue only what its committed rates pay for, and loses the connections that hold more for long.
 class TcpAccount {
  public:
-  // `output` must outlive the account.
-  explicit TcpAccount(PacedOutput& output) : output_(output) {}
+  // The arguments must outlive the account.
+  TcpAccount(PacedOutput& output, TcpLedger& ledger) : output_(output), ledger_(ledger) { join_totals(); }
   TcpAccount(const TcpAccount&) = delete;
   TcpAccount& operator=(const TcpAccount&) = delete;
-  ~TcpAccount() { set_queued_size({}); }
+  ~TcpAccount();
+
+  void set_token(std::uint64_t token_id);
+  void set_committed_rate(DataRate rate);
+  // For a closed socket.
+  void discard_queue() { set_queued_size({}); }
+
+  [[nodiscard]] bool can_queue_burst() const;
+  // For output without media. It tolerates a burst in flight.
+  [[nodiscard]] bool can_queue_message() const;
+  // Whether the connection must be closed, as of the latest state.
+  [[nodiscard]] bool must_yield(TimePoint now) const;
 
   // For `payload_size` bytes that were written to the socket, of which the server has paced `paced_size`.
   void add_message(std::size_t payload_size, DataSize paced_size);
@@ -39,9 +67,20 @@ class TcpAccount {
   [[nodiscard]] DataSize estimate_ip_size(std::size_t payload_size) const {
     return {static_cast<std::int64_t>(static_cast<double>(payload_size) * state_.ip_size_ratio)};
   }
+  [[nodiscard]] bool exceeds_share(Duration queue_duration, DataSize tolerance) const;
+  [[nodiscard]] DataSize get_tolerance() const;
   void set_queued_size(DataSize size);
+  void join_totals();
+  void leave_totals();
 
   PacedOutput& output_;
+  TcpLedger& ledger_;
+  std::optional<std::uint64_t> token_id_;
+  TcpTotals* totals_ = nullptr;
+  DataRate committed_rate_;
+  // The payload up to this size was queued at this time, and is not yet acknowledged.
+  std::uint64_t marked_size_ = 0;
+  TimePoint mark_time_ = kNever;
   TcpSendState state_;
   DataSize queued_size_;
   DataSize total_size_;  // Of all that was sent or is unsent.

@@ -14,6 +14,9 @@ namespace {
 
 constexpr ByteArray<5> kKeyUpdate{SSL3_MT_KEY_UPDATE, 0, 0, 1, SSL_KEY_UPDATE_NOT_REQUESTED};
 constexpr ByteArray<5> kKeyUpdateRequest{SSL3_MT_KEY_UPDATE, 0, 0, 1, SSL_KEY_UPDATE_REQUESTED};
+// A key update costs as much as hundreds of records, and a peer needs one only after millions.
+constexpr std::uint64_t kMaxEarlyKeyUpdateCount = 8;
+constexpr std::uint64_t kMinRecordCountPerKeyUpdate = 1024;
 
 std::size_t get_record_size(ByteView prefix) {
   if (prefix.size() < kTlsHeaderSize) return kTlsHeaderSize;
@@ -112,6 +115,7 @@ MutableByteView TlsStream::read_data(MutableByteView& input, OutputBuffer& outpu
   }
   const std::optional<TlsContent> content = input_records_ ? input_records_->read_record(record) : std::nullopt;
   if (!content) throw StreamError("a TLS record is not authentic");
+  ++record_count_;
   if (content->type == TlsContentType::kApplicationData) return content->bytes;
   if (content->type != TlsContentType::kHandshake) throw StreamError("the peer has sent a TLS alert");
   receive_handshake_message(content->bytes);
@@ -123,6 +127,8 @@ void TlsStream::receive_handshake_message(ByteView message) {
   if (!message.empty() && message[0] == SSL3_MT_NEWSESSION_TICKET) return;
   const bool is_request = std::ranges::equal(message, kKeyUpdateRequest);
   if (!is_request && !std::ranges::equal(message, kKeyUpdate)) throw StreamError("unexpected TLS handshake message");
+  if (++key_update_count_ > kMaxEarlyKeyUpdateCount + record_count_ / kMinRecordCountPerKeyUpdate)
+    throw StreamError("the peer sends too many TLS key updates");
   input_records_->update_key();
   is_key_update_requested_ |= is_request;
 }

@@ -38,6 +38,8 @@ class TlsStream {
   UnitReader record_reader_;
   std::size_t max_content_size_ = kMaxTlsContentSize;
   bool is_key_update_requested_ = false;
+  std::uint64_t key_update_count_ = 0;  // Of the peer.
+  std::uint64_t record_count_ = 0;      // Of the peer, since the handshake.
   std::optional<TlsRecords> input_records_;
   std::optional<TlsRecords> output_records_;
 };

@@ -11,8 +11,22 @@ namespace {
 
 // A browser adds the cookies of the seeder's parent domain.
 constexpr std::size_t kMaxHeaderSize = 32'768;
-constexpr int kMaxPongCount = 64;
+constexpr int kMaxPingCount = 64;
 constexpr std::size_t kInlinedDatagramCount = kPacketsPerPart + 1;
+
+// RFC 6455, Section 7.4.
+constexpr std::uint16_t kNormalClosureCode = 1000;
+constexpr std::uint16_t kProtocolErrorCode = 1002;
+constexpr std::uint16_t kPolicyViolationCode = 1008;
+
+// `payload` is that of the peer's Close frame.
+std::uint16_t select_reply_code(ByteView payload) {
+  if (payload.size() < sizeof(std::uint16_t)) return payload.empty() ? kNormalClosureCode : kProtocolErrorCode;
+  const auto code = static_cast<std::uint16_t>(read_big_endian(payload.first(sizeof(std::uint16_t))));
+  const bool is_valid =
+      (code >= 1000 && code <= 1003) || (code >= 1007 && code <= 1014) || (code >= 3000 && code <= 4999);
+  return is_valid ? code : kProtocolErrorCode;
+}
 
 }  // namespace
 
@@ -32,18 +46,42 @@ void WebSocketStream::receive_bytes(MutableByteView input, OutputBuffer& output,
   while (!input.empty()) {
     MutableByteView data = tls_ ? tls_->read_data(input, output) : std::exchange(input, {});
     if (!is_open()) receive_upgrade(data, output);
-    while (const auto item = frame_reader_.read_item(data)) {
-      if (item->opcode == Opcode::kBinary) {
-        handle_datagram(item->payload);
-      } else if (item->opcode != Opcode::kPong) {
-        // Pongs bypass the upload cap, so a peer cannot have many more of them than of messages.
-        if (++pong_count_ > kMaxPongCount) throw StreamError("the peer sends too many pings");
-        std::array pieces{ByteView(), item->payload};
-        send_frame(item->opcode == Opcode::kPing ? Opcode::kPong : Opcode::kClose, pieces, output);
-        if (item->opcode == Opcode::kClose) throw StreamError("the peer has closed the WebSocket");
-      }
-    }
+    while (const auto item = read_frame_item(data))
+      item->opcode == Opcode::kBinary ? handle_datagram(item->payload) : receive_control_frame(*item);
   }
+}
+
+std::optional<FrameItem> WebSocketStream::read_frame_item(MutableByteView& data) try {
+  return frame_reader_.read_item(data);
+} catch (const StreamError&) {
+  queue_close_frame(kProtocolErrorCode);
+  throw;
+}
+
+void WebSocketStream::receive_control_frame(const FrameItem& item) {
+  if (item.opcode == Opcode::kClose) {
+    queue_close_frame(select_reply_code(item.payload));
+    throw StreamError("the peer has closed the WebSocket");
+  }
+  if (item.opcode != Opcode::kPing) return;
+  if (++ping_count_ > kMaxPingCount) {
+    queue_close_frame(kPolicyViolationCode);
+    throw StreamError("the peer sends too many pings");
+  }
+  // RFC 6455, Section 5.5.3.
+  control_frame_ =
+      std::make_unique<ControlFrame>(ControlFrame{Opcode::kPong, {item.payload.begin(), item.payload.end()}});
+}
+
+void WebSocketStream::queue_close_frame(std::uint16_t status_code) {
+  control_frame_ = std::make_unique<ControlFrame>(ControlFrame{Opcode::kClose, Bytes(sizeof status_code)});
+  write_big_endian(status_code, control_frame_->payload);
+}
+
+void WebSocketStream::send_control_frame(OutputBuffer& output) {
+  const std::unique_ptr<ControlFrame> frame = std::move(control_frame_);
+  std::array pieces{ByteView(), ByteView(frame->payload)};
+  send_frame(frame->opcode, pieces, output);
 }
 
 void WebSocketStream::send_upgrade_request(OutputBuffer& output) {
@@ -77,7 +115,7 @@ void WebSocketStream::send_datagrams(std::span<const ByteView> datagrams, Output
     pieces.push_back(prefixes[index]);
     pieces.push_back(datagrams[index]);
   }
-  pong_count_ = std::max(pong_count_ - 1, 0);
+  ping_count_ = std::max(ping_count_ - 1, 0);
   send_frame(Opcode::kBinary, pieces, output);
 }
 

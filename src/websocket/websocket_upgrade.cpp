@@ -63,7 +63,7 @@ UpgradeResponse answer_upgrade_request(std::string_view request) {
   if (!boost::beast::websocket::is_upgrade(*header) || (*header)[http::field::sec_websocket_version] != "13")
     return make_refusal("426 Upgrade Required");
   const std::string_view key = (*header)[http::field::sec_websocket_key];
-  if (key.size() != kEncodedKeySize) return make_refusal("400 Bad Request");
+  if (key.size() != kEncodedKeySize || header->count(http::field::host) != 1) return make_refusal("400 Bad Request");
   return {fmt::format("HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
                       "Sec-WebSocket-Accept: {}\r\n\r\n",
                       compute_accept_value(key)),
@@ -77,6 +77,12 @@ void check_upgrade_response(std::string_view response, std::string_view key) {
     throw StreamError(fmt::format("the HTTP status is {}; expected 101", header->result_int()));
   if ((*header)[http::field::sec_websocket_accept] != compute_accept_value(key))
     throw StreamError("Sec-WebSocket-Accept does not match the key");
+  if (!boost::beast::iequals((*header)[http::field::upgrade], "websocket") ||
+      !http::token_list((*header)[http::field::connection]).exists("upgrade"))
+    throw StreamError("the HTTP response lacks Upgrade: websocket or Connection: Upgrade");
+  if (!(*header)[http::field::sec_websocket_extensions].empty() ||
+      !(*header)[http::field::sec_websocket_protocol].empty())
+    throw StreamError("the server has selected a WebSocket extension or subprotocol; expected none");
 }
 
 }  // namespace braidcast

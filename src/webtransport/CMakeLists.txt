@@ -16,7 +16,7 @@ target_link_libraries(ngtcp2 PUBLIC PkgConfig::webtransport_libraries)
 add_module(webtransport braidcast_protocol)
 target_link_libraries(braidcast_webtransport PRIVATE ngtcp2)
 if(BUILD_TESTING)
-  target_link_libraries(webtransport_test PRIVATE ngtcp2)
+  target_link_libraries(webtransport_test PRIVATE ngtcp2 braidcast_serve)
 endif()
 
 # For packet_cipher.cpp.

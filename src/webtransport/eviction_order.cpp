@@ -31,11 +31,15 @@ std::optional<std::uint32_t> EvictionOrder::find_victim(TimePoint now, std::uint
   if (ranks_.empty()) return std::nullopt;
   const std::ptrdiff_t victim_count = -ranks_.begin()->first;
   const Entry& victim = ranks_.begin()->second;
-  const auto address = entries_by_address_.find(address_tag);
-  const std::ptrdiff_t own_count = address == entries_by_address_.end() ? 0 : std::ssize(address->second);
+  const std::ptrdiff_t own_count = count_sessions(address_tag);
   const Duration min_lifetime = victim_count > kMaxProtectedCount ? kMinUnprotectedLifetime : kMinLifetime;
   if (victim_count <= own_count + 1 && now - victim.start_time < min_lifetime) return std::nullopt;
   return victim.session_index;
+}
+
+std::ptrdiff_t EvictionOrder::count_sessions(std::uint32_t address_tag) const {
+  const auto address = entries_by_address_.find(address_tag);
+  return address == entries_by_address_.end() ? 0 : std::ssize(address->second);
 }
 
 }  // namespace braidcast

@@ -25,6 +25,9 @@ class EvictionOrder {
   void remove_session(const Entry& entry);
   // Returns the index of the session that a new one from `address_tag` may replace.
   [[nodiscard]] std::optional<std::uint32_t> find_victim(TimePoint now, std::uint32_t address_tag) const;
+  // Requires a session.
+  [[nodiscard]] const Entry& get_first_session() const { return ranks_.begin()->second; }
+  [[nodiscard]] std::ptrdiff_t count_sessions(std::uint32_t address_tag) const;
 
  private:
   using Rank = std::pair<std::ptrdiff_t, Entry>;  // An address's negated session count, and its oldest session.

@@ -13,6 +13,7 @@ namespace braidcast {
 enum class QuicError : std::uint16_t {
   kNone = 0x00,
   kInternal = 0x01,
+  kConnectionRefused = 0x02,
   kFlowControl = 0x03,
   kStreamLimit = 0x04,
   kStreamState = 0x05,

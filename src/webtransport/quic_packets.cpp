@@ -65,6 +65,25 @@ QuicConnectionId generate_connection_id(std::uint8_t first_byte) {
   return id;
 }
 
+bool has_unsupported_version(ByteView datagram) {
+  if (datagram.size() < kMinInitialDatagramSize || !has_long_header(datagram)) return false;
+  // ngtcp2's own test also accepts version 2. Version 0 is a Version Negotiation packet, which gets no answer.
+  ngtcp2_version_cid header{};
+  const int status = ngtcp2_pkt_decode_version_cid(&header, datagram.data(), datagram.size(), 0);
+  return (status == 0 || status == NGTCP2_ERR_VERSION_NEGOTIATION) && header.version != 0 &&
+         header.version != kQuicVersion;
+}
+
+Bytes encode_version_negotiation(ByteView datagram) {
+  ngtcp2_version_cid header{};
+  ngtcp2_pkt_decode_version_cid(&header, datagram.data(), datagram.size(), 0);
+  Bytes packet(kMinInitialDatagramSize);
+  const ngtcp2_ssize size = ngtcp2_pkt_write_version_negotiation(
+      packet.data(), packet.size(), 0, header.scid, header.scidlen, header.dcid, header.dcidlen, &kQuicVersion, 1);
+  packet.resize(std::max<ngtcp2_ssize>(size, 0));
+  return packet;
+}
+
 Bytes encode_retry(TimePoint now, const Secret& token_secret, const Endpoint& source, const InitialPacket& initial) {
   const sockaddr_in6 address = to_ngtcp2_address(source);
   const ngtcp2_cid client_id = to_ngtcp2_id(initial.source_id);

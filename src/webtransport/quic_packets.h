@@ -46,6 +46,11 @@ std::optional<InitialPacket> parse_initial_packet(TimePoint now, const Secret& t
                                                   ByteView packet);
 QuicConnectionId generate_connection_id(std::uint8_t first_byte);
 
+// Whether `datagram` could start a connection of another version. See RFC 9000, Section 5.2.2.
+bool has_unsupported_version(ByteView datagram);
+// Requires has_unsupported_version. The result is smaller than `datagram`.
+Bytes encode_version_negotiation(ByteView datagram);
+
 // RFC 9000, Section 8.1.2.
 Bytes encode_retry(TimePoint now, const Secret& token_secret, const Endpoint& source, const InitialPacket& initial);
 // RFC 9000, Section 10.3. It is smaller than the packet that it answers, and empty if that is too small.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "webtransport/aes_ciphers.h"
+#include "webtransport/datagram_framer.h"
 #include "webtransport/ngtcp2_support.h"
 
 namespace braidcast {
@@ -10,6 +12,10 @@ namespace {
 // The parameter min_ack_delay, which ngtcp2 does not know: in the draft that Firefox implements, and in current ones.
 constexpr std::uint64_t kEarlyMinAckDelayId = 0xFF02DE1A;
 constexpr std::uint64_t kMinAckDelayId = 0xFF04DE1B;
+
+constexpr std::size_t kMediaFrameSize = DatagramFramer::kPrefixSize + kPacketSize;
+// Without the connection ID, and with the longest packet number.
+constexpr std::size_t kMediaPacketSize = 1 + 4 + kMediaFrameSize + kGcmTagSize;
 
 AckFrequencyFormat find_ack_frequency_format(ByteView input) {
   AckFrequencyFormat format = AckFrequencyFormat::kUnsupported;
@@ -58,6 +64,11 @@ QuicError decode_peer_parameters(ByteView input, ByteView source_id, PeerParamet
   }
   if (parameters.version_info_present != 0 && parameters.version_info.chosen_version != kQuicVersion)
     return QuicError::kVersionNegotiation;
+  // These limits are legal, but the session would get no media. A refused client tries its next transport.
+  if (parameters.max_udp_payload_size < kMediaPacketSize + source_id.size() ||
+      (parameters.max_datagram_frame_size > 0 && parameters.max_datagram_frame_size < kMediaFrameSize)) {
+    return QuicError::kConnectionRefused;
+  }
   const Duration idle_timeout(parameters.max_idle_timeout / NGTCP2_MICROSECONDS);
   result = {.max_udp_payload_size = parameters.max_udp_payload_size,
             .max_datagram_frame_size = parameters.max_datagram_frame_size,

@@ -1,7 +1,7 @@
 #include "webtransport/webtransport_server.h"
 
+#include "common/token_bucket.h"
 #include "protocol/messages.h"
-#include "protocol/session_rules.h"
 #include "protocol/wire.h"
 #include "webtransport/quic_connection.h"
 
@@ -10,15 +10,15 @@ namespace {
 
 // A session ends this long after its start unless the seeder has accepted its token. Five lost flights fit.
 constexpr Duration kAuthenticationTimeout = 10s;
-// And this long after the seeder's last authenticated message, so that an expired token cannot hold it open.
+// And this long after its last authenticated message, so that an expired token cannot hold it open.
 constexpr Duration kIdleTimeout = 30s;
 // With more unauthenticated sessions, a client must prove its address before it costs a TLS handshake.
 constexpr std::size_t kMaxUnvalidatedCount = 128;
-// An address's further handshakes, and a session's further bytes before its token, are TrafficClass::kExcess.
-constexpr Duration kHandshakeInterval = 2s;
-constexpr int kMaxHandshakeBurstCount = 8;
-constexpr DataSize kMaxHandshakeSize{8000};
-constexpr std::size_t kAddressBucketCount = 16'384;
+// A peer can provoke acknowledgements and path responses. Those beyond this rate, and beyond one for each burst, are
+// TrafficClass::kExcess. That is more than one for each kMaxAckDelay.
+constexpr DataRate kOwnPacketRate = DataRate::from_kbps(32);
+constexpr DataSize kOwnPacketBucketSize{8000};
+constexpr DataSize kAckSize{100};
 // Bounds a call to about 1 ms, so that the node's own timeouts are not delayed.
 constexpr int kMaxTimeoutCount = 256;
 
@@ -43,12 +43,14 @@ class WebTransportServer::Session : private QuicObserver {
     Session::handle_connection_id(initial_id, true);
     ++server_.unauthenticated_count_;
     permit_eviction(now);
+    own_packet_bucket_.set_rate(now, kOwnPacketRate, kOwnPacketBucketSize);
   }
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session() override {
     server_.unauthenticated_count_ -= is_authenticated() ? 0 : 1;
     forbid_eviction();
+    server_.connected_sessions_.remove_session(index_);
     for (const QuicConnectionId& id : ids_) server_.sessions_by_id_.erase(id);
     const auto entry = server_.sessions_by_peer_.find(peer_);
     if (entry != server_.sessions_by_peer_.end() && entry->second == this) server_.sessions_by_peer_.erase(entry);
@@ -73,14 +75,7 @@ class WebTransportServer::Session : private QuicObserver {
     connection_.prefetch_send_state();
     const std::span<const ByteView> frames = server_.framer_.list_frames(now, burst, get_quarter_stream_id());
     if (frames.empty()) return;
-    const ByteView first_datagram = frames[0].subspan(DatagramFramer::kPrefixSize);
-    if (proves_credential(first_datagram)) {
-      server_.unauthenticated_count_ -= is_authenticated() ? 0 : 1;
-      traffic_class_ = TrafficClass::kAuthenticated;
-      expiry_time_ = now + kIdleTimeout;
-      if (!has_message_type(first_datagram, MessageType::kWelcome)) connection_time_ = now;
-      now - connection_time_ < kConnectionIdleTimeout ? forbid_eviction() : permit_eviction(now);
-    }
+    if (!burst.selections.empty()) own_packet_bucket_.consume_tokens(now, DataSize{} - kAckSize);
     burst_size_ = {};
     connection_.send_datagrams(now, frames);
     // The server has charged the size of the same datagrams over UDP.
@@ -91,9 +86,26 @@ class WebTransportServer::Session : private QuicObserver {
     update_timeout(now);
   }
 
+  void authenticate_session(TimePoint now, const SessionProof& proof) {
+    if (now >= expiry_time_) return;
+    server_.unauthenticated_count_ -= is_authenticated() ? 0 : 1;
+    traffic_class_ = TrafficClass::kAuthenticated;
+    expiry_time_ = now + kIdleTimeout;
+    if (!proof.has_connection) return;
+    protection_end_time_ = now + kConnectionIdleTimeout;
+    if (!eviction_entry_ && token_id_ == proof.token_id) return;
+    token_id_ = proof.token_id;
+    forbid_eviction();
+    update_timeout(now);
+    const std::size_t max_count = server_.config_.get_max_session_count();
+    if (const auto index = server_.connected_sessions_.add_session(now, index_, token_id_, max_count))
+      server_.sessions_[*index]->expire_session(now);
+  }
+
   // Returns whether the session is still open.
   bool process_timeouts(TimePoint now) {
     if (now >= expiry_time_) close_session(now);
+    if (now >= protection_end_time_) permit_eviction(now);
     connection_.process_timeouts(now);
     scheduled_time_ = kNever;
     update_timeout(now + 1ms);
@@ -122,8 +134,16 @@ class WebTransportServer::Session : private QuicObserver {
 
   void permit_eviction(TimePoint now) {
     if (eviction_entry_) return;
+    server_.connected_sessions_.remove_session(index_);
     eviction_entry_ = {now, index_, compute_reporter_tag(peer_)};
     server_.eviction_order_.add_session(*eviction_entry_);
+  }
+
+  // Unlike close_session, it sends nothing, so it may be called while the seeder handles a message.
+  void expire_session(TimePoint now) {
+    expiry_time_ = kDistantPast;
+    permit_eviction(now);
+    update_timeout(now);
   }
 
   void forbid_eviction() {
@@ -132,7 +152,9 @@ class WebTransportServer::Session : private QuicObserver {
 
   // Each packet postpones the idle timeout. An early call of process_timeouts costs less than moving it in the heap.
   void update_timeout(TimePoint earliest_time) {
-    const TimePoint time = std::max(earliest_time, std::min(expiry_time_, connection_.get_next_timeout()));
+    const TimePoint time = std::max(
+        earliest_time,
+        std::min({expiry_time_, eviction_entry_ ? kNever : protection_end_time_, connection_.get_next_timeout()}));
     if (time < scheduled_time_) server_.timeouts_.set_time(index_, scheduled_time_ = time);
   }
 
@@ -174,14 +196,20 @@ class WebTransportServer::Session : private QuicObserver {
     const DataSize size = compute_ip_size(destination, packets.size(), segment_size);
     if (has_datagrams) {
       burst_size_ += size;
-    } else if (server_.budget_.has_budget(now, traffic_class_)) {
-      server_.budget_.consume_budget(now, size, traffic_class_);
+    } else if (const TrafficClass traffic_class = classify_own_packet(now);
+               server_.budget_.has_budget(now, traffic_class)) {
+      server_.budget_.consume_budget(now, size, traffic_class);
+      if (traffic_class == TrafficClass::kAuthenticated) own_packet_bucket_.consume_tokens(now, size);
       handshake_size_ += size;
       if (!is_authenticated() && handshake_size_ > kMaxHandshakeSize) traffic_class_ = TrafficClass::kExcess;
     } else {
       return;
     }
     server_.output_.send_segments(destination, packets, segment_size);
+  }
+
+  [[nodiscard]] TrafficClass classify_own_packet(TimePoint now) const {
+    return own_packet_bucket_.has_tokens(now, {0}) ? traffic_class_ : TrafficClass::kExcess;
   }
 
   // RFC 9297, Section 2.1.
@@ -201,7 +229,9 @@ class WebTransportServer::Session : private QuicObserver {
   DataSize burst_size_;              // Of the burst that is being sent.
   DataSize handshake_size_;
   TrafficClass traffic_class_;
-  TimePoint connection_time_ = kDistantPast;  // Of the seeder's latest message on a connection.
+  TokenBucket own_packet_bucket_;
+  TimePoint protection_end_time_ = kDistantPast;  // Until then, it may carry a connection of the seeder.
+  std::uint64_t token_id_ = 0;                    // Of that connection.
   std::optional<EvictionOrder::Entry> eviction_entry_;
   std::vector<QuicConnectionId> ids_;
   Http3Acceptor http3_;
@@ -230,6 +260,10 @@ void WebTransportServer::prefetch_sessions(std::span<const Datagram> packets) co
 }
 
 void WebTransportServer::receive_packet(TimePoint now, const Datagram& packet) {
+  if (has_unsupported_version(packet.payload)) {
+    if (!budget_.has_budget(now, TrafficClass::kExcess)) return;
+    return send_stateless_reply(now, packet.source, encode_version_negotiation(packet.payload), TrafficClass::kExcess);
+  }
   const std::optional<QuicConnectionId> id = parse_destination_id(packet.payload);
   if (!id) return;
   const auto entry = sessions_by_id_.find(*id);
@@ -245,9 +279,11 @@ void WebTransportServer::accept_connection(TimePoint now, const Datagram& packet
     return;
   }
   const std::uint32_t address_tag = compute_reporter_tag(packet.source);
-  const TrafficClass traffic_class = classify_handshake(now, address_tag);
+  const TrafficClass traffic_class = handshake_classifier_.classify_handshake(now, address_tag);
   if (!budget_.has_budget(now, traffic_class)) return;
-  const bool is_full = get_session_count() >= config_.get_max_session_count();
+  const std::size_t max_count = config_.get_max_session_count();
+  const bool is_full = get_session_count() >=
+                       std::max(max_count, connected_sessions_.get_count() + max_count / kHandshakeReserveDivisor);
   const std::optional<std::uint32_t> victim_index =
       is_full ? eviction_order_.find_victim(now, address_tag) : std::nullopt;
   if (is_full && !victim_index) return;
@@ -271,12 +307,10 @@ void WebTransportServer::accept_connection(TimePoint now, const Datagram& packet
   sessions_[index]->receive_packet(now, packet);
 }
 
-TrafficClass WebTransportServer::classify_handshake(TimePoint now, std::uint32_t address_tag) {
-  handshake_times_.resize(kAddressBucketCount, kDistantPast);
-  TimePoint& time = handshake_times_[address_tag % kAddressBucketCount];
-  if (time >= now + kMaxHandshakeBurstCount * kHandshakeInterval) return TrafficClass::kExcess;
-  time = std::max(time, now) + kHandshakeInterval;
-  return TrafficClass::kUnauthenticated;
+void WebTransportServer::authenticate_session(TimePoint now, const Endpoint& peer, const SessionProof& proof) {
+  if (sessions_by_peer_.empty()) return;
+  if (const auto entry = sessions_by_peer_.find(peer); entry != sessions_by_peer_.end())
+    entry->second->authenticate_session(now, proof);
 }
 
 void WebTransportServer::remove_session(std::uint32_t index) {

@@ -5,9 +5,10 @@
 #include <functional>
 
 #include "common/indexed_heap.h"
-#include "protocol/transport_budget.h"
+#include "protocol/session_rules.h"
+#include "webtransport/connected_sessions.h"
 #include "webtransport/datagram_framer.h"
-#include "webtransport/eviction_order.h"
+#include "webtransport/handshake_classifier.h"
 #include "webtransport/quic_packets.h"
 #include "webtransport/tls_context.h"
 #include "webtransport/tunnel.h"
@@ -25,7 +26,7 @@ struct WebTransportConfig {
 
 // Accepts browsers on a seeder's port. To the seeder, a session is a viewer at the address from which it was opened,
 // until it has migrated and another client uses that address.
-class WebTransportServer : public Tunnel {
+class WebTransportServer : public Tunnel, public SessionRegistry {
  public:
   WebTransportServer(const WebTransportConfig& config, TunnelOutput& output, TransportBudget& budget);
   ~WebTransportServer() override;
@@ -39,6 +40,7 @@ class WebTransportServer : public Tunnel {
   void send_burst(TimePoint now, const Burst& burst) override;
   void process_timeouts(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_timeout() const override { return timeouts_.get_first_time(); }
+  void authenticate_session(TimePoint now, const Endpoint& peer, const SessionProof& proof) override;
 
   // Includes those that are in their handshake.
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.size() - free_indexes_.size(); }
@@ -48,8 +50,6 @@ class WebTransportServer : public Tunnel {
 
   // Passes `packet` to a new session, if it starts a connection.
   void accept_connection(TimePoint now, const Datagram& packet, const QuicConnectionId& id);
-  // Counts a handshake from `address_tag`.
-  TrafficClass classify_handshake(TimePoint now, std::uint32_t address_tag);
   void send_stateless_reply(TimePoint now, const Endpoint& destination, ByteView packet, TrafficClass traffic_class);
   void remove_session(std::uint32_t index);
   const TlsContext& get_tls_context();
@@ -67,7 +67,8 @@ class WebTransportServer : public Tunnel {
   DatagramFramer framer_;
   IndexedHeap timeouts_;
   EvictionOrder eviction_order_;
-  std::vector<TimePoint> handshake_times_;  // By hash of the address: when its handshakes so far stop counting.
+  ConnectedSessions connected_sessions_;
+  HandshakeClassifier handshake_classifier_;
   std::vector<std::uint32_t> free_indexes_;
   std::vector<std::unique_ptr<Session>> sessions_;  // Last, because a session removes itself from the maps.
 };

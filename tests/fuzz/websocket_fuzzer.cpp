@@ -25,6 +25,7 @@ std::pair<std::vector<Bytes>, std::size_t> receive_chunks(bool is_server, bool i
   } catch (const StreamError&) {
     datagrams.emplace_back();
   }
+  if (side.stream.has_control_frame()) side.stream.send_control_frame(side.output);
   return {datagrams, side.output.take_bytes().size()};
 }
 

@@ -38,8 +38,11 @@ void accept_browsers(NodeHost& host, Server& server, const SeederKey& key, const
         const auto count = static_cast<std::size_t>(server.get_upload_cap() / kCapPerSession);
         return std::clamp(count, kMinSessionCount, kMaxSessionCount);
       }};
-  host.attach_tunnel(
-      [&](TunnelOutput& output) { return std::make_unique<WebTransportServer>(config, output, server.get_output()); });
+  host.attach_tunnel([&](TunnelOutput& output) {
+    auto tunnel = std::make_unique<WebTransportServer>(config, output, server.get_output());
+    server.set_session_registry(Transport::kDatagram, tunnel.get());
+    return tunnel;
+  });
 }
 
 std::unique_ptr<Tunnel> make_client_tunnel(TunnelOutput& output) {

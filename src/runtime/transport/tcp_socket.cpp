@@ -46,7 +46,6 @@ FileDescriptor open_tcp_listener(const Endpoint& local_endpoint, bool shares_por
   if (!local_endpoint.is_ipv4()) set_option(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, shares_port ? 1 : 0);
-  set_option(descriptor, SOL_SOCKET, SO_TIMESTAMP, 1);
   set_option(descriptor, SOL_SOCKET, SO_SNDBUF, kSendBufferSize);
   constexpr std::string_view kAlgorithm = "bbr";
   if (setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size()) != 0 && !shares_port) {
@@ -93,7 +92,8 @@ TcpSendState read_tcp_send_state(int descriptor, bool is_ipv4) {
           .retransmitted_size = {static_cast<std::int64_t>(info.tcpi_bytes_retrans)},
           .ip_size_ratio = ratio,
           .idle_duration = 1ms * info.tcpi_last_data_sent,
-          .min_rtt = Duration{info.tcpi_min_rtt}};
+          .min_rtt = Duration{info.tcpi_min_rtt},
+          .acknowledged_size = info.tcpi_bytes_acked};
 }
 
 void set_unsent_limit(int descriptor, int unsent_size) {

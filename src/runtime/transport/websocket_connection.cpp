@@ -1,13 +1,14 @@
 #include "runtime/transport/websocket_connection.h"
 
+#include <sys/socket.h>
+
 #include "runtime/transport/tcp_socket.h"
-#include "runtime/udp/control_value.h"
 #include "webtransport/tunnel.h"
 
 namespace braidcast {
 namespace {
 
-// Above one burst. Media waits for an empty backlog, so only a peer that polls without reading reaches it.
+// Above one burst. Media waits for an empty backlog, so only a peer that does not read reaches it.
 constexpr std::size_t kMaxBacklogSize = 96'000;
 
 // Empty whenever a connection passes control to a node, so all connections of a thread share it.
@@ -52,46 +53,55 @@ void WebSocketConnection::watch_writability(bool is_watched) {
   update_watcher();
 }
 
-void WebSocketConnection::transfer_bytes(std::size_t max_read_size) {
+std::size_t WebSocketConnection::transfer_bytes(std::size_t max_read_size) {
   if (!backlog_.empty()) {
     const ByteView remainder = ByteView(backlog_).subspan(send_bytes(backlog_));
     backlog_ = Bytes(remainder.begin(), remainder.end());
     update_watcher();
   }
-  if (is_closed()) return;
+  if (is_closed()) return 0;
 
   thread_local Bytes input;
   input.resize(std::max(input.size(), max_read_size));
-  iovec buffer{input.data(), max_read_size};
-  alignas(cmsghdr) ByteArray<CMSG_SPACE(sizeof(timeval))> control{};
-  msghdr message{.msg_iov = &buffer, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
-  const ssize_t size = recvmsg(socket_.get(), &message, 0);
-  if (size < 0 && errno == EAGAIN) return;
-  if (size <= 0) return close_connection(size == 0 ? "the peer has closed the connection" : format_errno());
-
-  TimePoint arrival_time = kNever;
-  if (const cmsghdr* timestamp = CMSG_FIRSTHDR(&message)) {
-    const auto unix_time = read_control_value<timeval>(timestamp);
-    arrival_time = TimePoint{unix_time.tv_sec * 1s + Duration{unix_time.tv_usec} - read_unix_time_offset()};
+  const ssize_t size = recv(socket_.get(), input.data(), max_read_size, 0);
+  if (size <= 0) {
+    if (size == 0 || errno != EAGAIN)
+      close_connection(size == 0 ? "the peer has closed the connection" : format_errno());
+    return 0;
   }
   try {
+    // The datagrams have no arrival time. TCP's timestamp includes the wait behind a lost segment, which a server would
+    // take for a backlog of its thread.
     stream_.receive_bytes(MutableByteView(input).first(size), get_output(), [&](ByteView payload) {
       flush_output();
-      if (!is_closed()) handle_datagram({.payload = payload, .arrival_time = arrival_time});
+      if (!is_closed()) handle_datagram({.payload = payload});
     });
     flush_output();
+    send_control_frame();
   } catch (const StreamError& error) {
     flush_output();
+    send_control_frame();
     close_connection(error.what());
   }
+  return size;
 }
 
 std::size_t WebSocketConnection::send_message(const Burst& burst) try {
   stream_.send_datagrams(list_datagrams(burst), get_output());
-  return flush_output();
+  const std::size_t size = flush_output();
+  send_control_frame();
+  return size;
 } catch (const StreamError& error) {
   close_connection(error.what());
   return 0;
+}
+
+void WebSocketConnection::send_control_frame() try {
+  if (!stream_.has_control_frame() || is_closed() || !admit_control_frame()) return;
+  stream_.send_control_frame(get_output());
+  flush_output();
+} catch (const StreamError& error) {
+  close_connection(error.what());
 }
 
 std::size_t WebSocketConnection::flush_output() {

@@ -27,13 +27,15 @@ class WebSocketConnection {
   virtual void handle_readiness() = 0;
   // Has no source.
   virtual void handle_datagram(Datagram datagram) = 0;
+  // Whether a pong or a Close frame is sent now. Otherwise it waits for the next input or message.
+  virtual bool admit_control_frame() { return true; }
   // The socket is still open.
   virtual void prepare_close() {}
   // Must not destroy the connection.
   virtual void handle_close(std::string_view reason) = 0;
 
-  // Sends what it can of the backlog, and reads up to `max_read_size` bytes.
-  void transfer_bytes(std::size_t max_read_size);
+  // Sends what it can of the backlog, and reads up to `max_read_size` bytes. Returns how many it has read.
+  std::size_t transfer_bytes(std::size_t max_read_size);
   // Requires is_open. Returns the size of the TCP payload.
   std::size_t send_message(const Burst& burst);
   void watch_writability(bool is_watched);
@@ -45,6 +47,7 @@ class WebSocketConnection {
   [[nodiscard]] std::size_t get_backlog_size() const { return backlog_.size(); }
 
  private:
+  void send_control_frame();
   std::size_t flush_output();
   // Returns how many of `bytes` the socket has accepted.
   std::size_t send_bytes(ByteView bytes);

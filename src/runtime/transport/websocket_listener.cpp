@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 
-#include "protocol/session_rules.h"
 #include "runtime/address/socket_address.h"
 #include "runtime/transport/tcp_socket.h"
 #include "runtime/transport/websocket_connection.h"
@@ -12,7 +11,7 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kAuthenticationTimeout = 10s;
-// After the seeder's last authenticated message, so that an expired token cannot hold a session open.
+// After its last authenticated message, so that an expired token cannot hold a session open.
 constexpr Duration kIdleTimeout = 30s;
 // These three apply per iteration of the loop, so that neither one client nor a crowd of new ones delays the media.
 constexpr std::size_t kMaxReadSize = 4096;
@@ -24,6 +23,22 @@ constexpr int kMaxHandshakeCount = 2048;
 // A burst waits until the socket has fewer unsent bytes. Until then it can be canceled, and others can pass it.
 constexpr int kMaxUnsentSize = 8192;
 constexpr Duration kPollInterval = 10ms;  // Of the send queues, near the upload cap.
+// 96 kB above kMaxUnsentSize and one burst. Only a peer that asks for answers without reading them reaches it.
+constexpr std::size_t kMaxUnreadSize = 182'000;
+constexpr std::size_t kMaxControlFrameSize = 200;  // With its TLS, TCP and IP headers.
+
+// Input costs CPU time and the kernel's acknowledgements, so a session that exceeds its limit is closed.
+struct InputLimit {
+  DataRate rate;
+  DataSize burst_size;
+};
+constexpr InputLimit kHandshakeInputLimit{DataRate::from_kbps(16), {64'000}};
+constexpr InputLimit kUnauthenticatedInputLimit{DataRate::from_kbps(16), {8000}};
+// About ten times a viewer's requests at the highest bitrate, and their backlog after an outage.
+constexpr InputLimit kAuthenticatedInputLimit{DataRate::from_mbps(2), {500'000}};
+constexpr DataSize kReadCost{256};  // Added to the size of each read.
+// After this much input without output, the acknowledgements are counted.
+constexpr DataSize kMaxUncountedInputSize{8192};
 
 }  // namespace
 
@@ -44,7 +59,9 @@ class WebSocketListener::Session final : public WebSocketConnection {
         peer_(peer),
         entry_(entry),
         expiry_time_(entry.start_time + kAuthenticationTimeout),
-        account_(get_output()) {
+        traffic_class_(listener.handshake_classifier_.classify_handshake(entry.start_time, entry.address_tag)),
+        account_(get_output(), listener.ledger_) {
+    set_input_limit(entry.start_time, kHandshakeInputLimit);
     listener_.sessions_by_peer_.emplace(peer, this);
     listener_.timeouts_.set_time(entry_.session_index, expiry_time_);
     ++listener_.handshake_count_;
@@ -52,42 +69,66 @@ class WebSocketListener::Session final : public WebSocketConnection {
     set_evictable(true);
   }
 
-  void send_burst(const Burst& burst) {
-    if (!is_open()) return;
-    if (!burst.selections.empty() || proves_credential(burst.message)) {
-      const TimePoint now = read_clock();
-      expiry_time_ = now + kIdleTimeout;
-      if (!has_message_type(burst.message, MessageType::kWelcome)) protect_from_eviction(now);
+  void authenticate_session(TimePoint now, const SessionProof& proof) {
+    expiry_time_ = now + kIdleTimeout;
+    account_.set_token(proof.token_id);
+    if (!std::exchange(is_authenticated_, true)) set_input_limit(now, kAuthenticatedInputLimit);
+    if (!proof.has_connection) return;
+    protection_end_time_ = now + kConnectionIdleTimeout;
+    if (!is_evictable_ && token_id_ == proof.token_id) return;
+    token_id_ = proof.token_id;
+    set_evictable(false);
+    listener_.timeouts_.set_time(entry_.session_index, protection_end_time_);
+    listener_.update_timer();
+    const std::size_t max_count = listener_.config_.max_session_count;
+    if (const auto index = listener_.connected_sessions_.add_session(
+            now, entry_.session_index, token_id_, max_count - max_count / kHandshakeReserveDivisor)) {
+      ++listener_.statistics_.dropped_count;
+      listener_.sessions_[*index]->abort_connection();
     }
+  }
+
+  void send_burst(const Burst& burst) {
+    if (!is_open() || (burst.selections.empty() && !admit_message())) return;
     const std::size_t size = send_message(burst);
     if (is_closed()) return;
     // The server has charged the size of the same datagrams over UDP.
     int packet_count = 0;
     for (const PacketSelection& selection : burst.selections) packet_count += std::popcount(selection.packets);
-    const DataSize paced_size = compute_ip_size(burst, packet_count);
-    listener_.statistics_.sent_size += paced_size;
-    account_.add_message(size, paced_size);
+    record_output(size, compute_ip_size(burst, packet_count));
     get_output().pace_reliable_overhead(take_unpaced_size());
-    if (!listener_.send_queues_.has_index(entry_.session_index)) schedule_poll(read_clock());
   }
 
   bool poll_writable(ConnectionId id) {
     if (waiting_connections_.empty()) {
       const bool is_writable = update_send_state();
       get_output().pace_reliable_overhead(take_unpaced_size());
-      if (is_writable) return true;
-      set_unsent_limit(get_descriptor(), 2 * kMaxUnsentSize);
-      watch_writability(true);
+      if (is_writable && account_.can_queue_burst()) return true;
+      if (is_writable) {
+        listener_.throttled_sessions_.set_time(entry_.session_index, TimePoint{});
+      } else {
+        set_unsent_limit(get_descriptor(), 2 * kMaxUnsentSize);
+        watch_writability(true);
+      }
     }
     ++listener_.statistics_.blocked_burst_count;
     if (std::ranges::count(waiting_connections_, id) == 0) waiting_connections_.push_back(id);
     return false;
   }
 
+  void resume_connections() {
+    listener_.throttled_sessions_.remove_index(entry_.session_index);
+    for (const ConnectionId id : std::exchange(waiting_connections_, {}))
+      listener_.server_.resume_connection(read_clock(), id);
+  }
+
+  [[nodiscard]] const TcpAccount& get_account() const { return account_; }
+
   // A session usually has one connection, and the close of an earlier one must not end its reservation.
   void reserve_overhead(ConnectionId id, DataRate committed_rate) {
     if (committed_rate == DataRate{} && id != granted_id_) return;
     granted_id_ = id;
+    account_.set_committed_rate(committed_rate);
     // Sums of whole kbit/s are exact.
     const auto rate = DataRate::from_kbps(std::ceil(committed_rate.to_kbps() * account_.compute_overhead_ratio()));
     listener_.reserved_rate_ += rate - std::exchange(reserved_rate_, rate);
@@ -100,16 +141,24 @@ class WebSocketListener::Session final : public WebSocketConnection {
     state.unsent_size += get_backlog_size();
     const TimePoint now = read_clock();
     account_.update_state(now, state);
+    uncounted_input_size_ = {};
+    unsent_size_ = state.unsent_size;
     schedule_poll(now);
     return state.unsent_size < kMaxUnsentSize && get_backlog_size() == 0;
   }
 
   void advance_handshake() {
+    get_handshake_queue().remove_index(entry_.session_index);
     resume_events();
-    transfer_bytes(kMaxReadSize);
+    read_input();
     update_send_state();
-    get_output().pace_reliable_size(read_clock(), take_unpaced_size(), TrafficClass::kUnauthenticated);
+    const TimePoint now = read_clock();
+    const DataSize size = take_unpaced_size();
+    get_output().pace_reliable_size(now, size, traffic_class_);
+    handshake_size_ += size;
+    if (handshake_size_ > kMaxHandshakeSize) traffic_class_ = TrafficClass::kExcess;
     if (!is_open()) return;
+    if (!is_authenticated_) set_input_limit(now, kUnauthenticatedInputLimit);
     ++listener_.statistics_.opened_count;
     end_handshake();
   }
@@ -131,17 +180,29 @@ class WebSocketListener::Session final : public WebSocketConnection {
   void handle_readiness() override {
     if (is_in_handshake_) {
       pause_events();
-      if (listener_.handshakes_.is_empty()) listener_.handshake_timer_.set_deadline(kDistantPast);
-      return listener_.handshakes_.set_time(entry_.session_index, entry_.start_time);
+      if (get_handshake_queue().is_empty()) listener_.handshake_timer_.set_deadline(kDistantPast);
+      return get_handshake_queue().set_time(entry_.session_index, get_handshake_priority());
     }
-    transfer_bytes(kMaxReadSize);
-    if (!waiting_connections_.empty() && update_send_state()) {
+    read_input();
+    if (uncounted_input_size_ > kMaxUncountedInputSize) {
+      update_send_state();
+      get_output().pace_reliable_overhead(take_unpaced_size());
+    }
+    if (!waiting_connections_.empty() && !listener_.throttled_sessions_.has_index(entry_.session_index) &&
+        update_send_state()) {
       set_unsent_limit(get_descriptor(), 0);
       watch_writability(false);
-      for (const ConnectionId id : std::exchange(waiting_connections_, {}))
-        listener_.server_.resume_connection(read_clock(), id);
+      resume_connections();
     }
     listener_.host_.finish_input();
+  }
+
+  bool admit_control_frame() override {
+    const TimePoint now = read_clock();
+    if (!get_output().has_budget(now, TrafficClass::kExcess) || !account_.can_queue_message()) return false;
+    get_output().pace_reliable_size(now, DataSize{kMaxControlFrameSize}, TrafficClass::kExcess);
+    record_output(kMaxControlFrameSize, DataSize{kMaxControlFrameSize});
+    return true;
   }
 
   void handle_datagram(Datagram datagram) override {
@@ -152,19 +213,23 @@ class WebSocketListener::Session final : public WebSocketConnection {
   // Media that the kernel sent after the close would escape the cap.
   void prepare_close() override {
     update_send_state();
+    if (!is_in_handshake_) get_output().pace_reliable_overhead(take_unpaced_size());
     if (account_.get_queued_size() > kMaxIpPacketSize) discard_unsent_bytes_at_close(get_descriptor());
   }
 
   void handle_close(std::string_view /*reason*/) override {
     reserve_overhead(granted_id_, {});
+    account_.discard_queue();
     listener_.send_queues_.remove_index(entry_.session_index);
     if (is_in_handshake_) {
       ++listener_.statistics_.failed_handshake_count;
       end_handshake();
     }
     set_evictable(false);
+    listener_.connected_sessions_.remove_session(entry_.session_index);
     listener_.sessions_by_peer_.erase(peer_);
-    listener_.handshakes_.remove_index(entry_.session_index);
+    get_handshake_queue().remove_index(entry_.session_index);
+    listener_.throttled_sessions_.remove_index(entry_.session_index);
     listener_.timeouts_.set_time(entry_.session_index, kDistantPast);
     listener_.update_timer();
   }
@@ -175,17 +240,53 @@ class WebSocketListener::Session final : public WebSocketConnection {
     listener_.handshake_eviction_order_.remove_session(entry_);
   }
 
-  void protect_from_eviction(TimePoint now) {
-    protection_end_time_ = now + kConnectionIdleTimeout;
-    if (!is_evictable_) return;
-    set_evictable(false);
-    listener_.timeouts_.set_time(entry_.session_index, protection_end_time_);
-    listener_.update_timer();
-  }
-
   void set_evictable(bool is_evictable) {
     if (std::exchange(is_evictable_, is_evictable) == is_evictable) return;
+    if (is_evictable) listener_.connected_sessions_.remove_session(entry_.session_index);
     is_evictable ? listener_.eviction_order_.add_session(entry_) : listener_.eviction_order_.remove_session(entry_);
+  }
+
+  void set_input_limit(TimePoint now, const InputLimit& limit) {
+    input_bucket_ = {};
+    input_bucket_.set_rate(now, limit.rate, limit.burst_size);
+  }
+
+  void read_input() {
+    const DataSize cost = DataSize{static_cast<std::int64_t>(transfer_bytes(kMaxReadSize))} + kReadCost;
+    const TimePoint now = read_clock();
+    uncounted_input_size_ += cost;
+    input_bucket_.consume_tokens(now, cost);
+    if (!is_closed() && !input_bucket_.has_tokens(now, {0})) abort_connection();
+  }
+
+  // The transport is reliable, so a message is dropped only if the peer has stopped reading.
+  bool admit_message() {
+    const auto fits_queue = [&] {
+      return unsent_size_ <= kMaxUnreadSize &&
+             (account_.get_queued_size() == DataSize{} || account_.can_queue_message());
+    };
+    if (fits_queue()) return true;
+    update_send_state();
+    if (unsent_size_ > kMaxUnreadSize) abort_connection();
+    return fits_queue();
+  }
+
+  void record_output(std::size_t size, DataSize paced_size) {
+    listener_.statistics_.sent_size += paced_size;
+    account_.add_message(size, paced_size);
+    unsent_size_ += size;
+    if (!listener_.send_queues_.has_index(entry_.session_index)) schedule_poll(read_clock());
+  }
+
+  [[nodiscard]] IndexedHeap& get_handshake_queue() const {
+    return traffic_class_ == TrafficClass::kExcess ? listener_.excess_handshakes_ : listener_.handshakes_;
+  }
+
+  // Under a flood, the oldest handshakes time out before they are complete.
+  [[nodiscard]] TimePoint get_handshake_priority() const {
+    if (traffic_class_ != TrafficClass::kExcess || handshake_size_ > kMaxHandshakeSize) return entry_.start_time;
+    const TimePoint newest_first{-entry_.start_time.time_since_epoch()};
+    return handshake_size_ > DataSize{} ? newest_first - kAuthenticationTimeout : newest_first;
   }
 
   void schedule_poll(TimePoint now) {
@@ -205,13 +306,20 @@ class WebSocketListener::Session final : public WebSocketConnection {
   Endpoint peer_;
   bool is_in_handshake_ = true;
   bool is_evictable_ = false;
+  bool is_authenticated_ = false;
   EvictionOrder::Entry entry_;
   TimePoint expiry_time_;
   TimePoint protection_end_time_ = kDistantPast;  // Until then, it may carry a connection of the server.
+  std::uint64_t token_id_ = 0;                    // Of that connection.
+  TrafficClass traffic_class_;
+  DataSize handshake_size_;
+  TokenBucket input_bucket_;
+  DataSize uncounted_input_size_;
+  std::size_t unsent_size_ = 0;  // An upper bound.
   TcpAccount account_;
   ConnectionId granted_id_ = 0;
   DataRate reserved_rate_;
-  absl::InlinedVector<ConnectionId, 1> waiting_connections_;
+  std::vector<ConnectionId> waiting_connections_;
 };
 
 WebSocketListener::WebSocketListener(NodeHost& host, Server& server, const WebSocketListenerConfig& config)
@@ -227,11 +335,20 @@ WebSocketListener::WebSocketListener(NodeHost& host, Server& server, const WebSo
   watcher_.set_descriptor(socket_.get());
   host_.set_reliable_transport(this);
   server_.set_flow_control(this);
+  server_.set_session_registry(Transport::kWebSocket, this);
 }
 
 WebSocketListener::~WebSocketListener() {
   host_.set_reliable_transport(nullptr);
   server_.set_flow_control(nullptr);
+  server_.set_session_registry(Transport::kWebSocket, nullptr);
+}
+
+Endpoint WebSocketListener::get_local_endpoint() const {
+  SocketAddress address{};
+  socklen_t address_size = sizeof address;
+  check_system_call(getsockname(socket_.get(), &address.generic, &address_size), "getsockname");
+  return to_endpoint(address);
 }
 
 WebSocketStatistics WebSocketListener::get_statistics() const {
@@ -256,14 +373,28 @@ DataRate WebSocketListener::reserve_overhead(const Endpoint& destination, Connec
   return reserved_rate_;
 }
 
+void WebSocketListener::authenticate_session(TimePoint now, const Endpoint& peer, const SessionProof& proof) {
+  if (const auto entry = sessions_by_peer_.find(peer); entry != sessions_by_peer_.end())
+    entry->second->authenticate_session(now, proof);
+}
+
 // Far from the cap, outdated sizes do no harm: the headroom covers their transmission and a retransmission.
 void WebSocketListener::poll_send_queues() {
   const TimePoint now = read_clock();
   CapWindow& window = server_.get_output().get_window();
   window.advance_time(now);
-  while (send_queues_.get_first_time() <=
-         now - (window.get_headroom() < window.get_queued_size() ? kPollInterval : kIdleTimeout))
-    sessions_[send_queues_.get_first_index()]->update_send_state();
+  while (send_queues_.get_first_time() <= now - (window.is_congested() ? kPollInterval : kIdleTimeout)) {
+    Session& session = *sessions_[send_queues_.get_first_index()];
+    session.update_send_state();
+    if (session.get_account().must_yield(now)) session.abort_connection();
+  }
+  if (!throttled_sessions_.is_empty()) {
+    const auto entries = throttled_sessions_.get_entries();
+    for (const IndexedHeap::Entry& entry : std::vector(entries.begin(), entries.end())) {
+      if (sessions_[entry.index]->get_account().can_queue_burst()) sessions_[entry.index]->resume_connections();
+    }
+    host_.finish_input();
+  }
   if (!send_queues_.is_empty()) poll_timer_.set_deadline(now + kPollInterval);
 }
 
@@ -308,16 +439,25 @@ bool WebSocketListener::reserve_slot(TimePoint now, const Endpoint& peer) {
   return victim_index.has_value();
 }
 
+WebSocketListener::Session* WebSocketListener::find_next_handshake(TimePoint now) const {
+  const PacedOutput& output = server_.get_output();
+  if (!handshakes_.is_empty())
+    return output.has_budget(now, TrafficClass::kUnauthenticated) ? sessions_[handshakes_.get_first_index()].get()
+                                                                  : nullptr;
+  Session* session = sessions_[excess_handshakes_.get_first_index()].get();
+  return output.has_budget(now, TrafficClass::kExcess) && session->get_account().can_queue_message() ? session
+                                                                                                     : nullptr;
+}
+
 void WebSocketListener::advance_handshakes() {
-  TimePoint now = read_clock();
-  for (const TimePoint end_time = now + kMaxHandshakeWorkDuration; !handshakes_.is_empty(); now = read_clock()) {
+  const TimePoint end_time = read_clock() + kMaxHandshakeWorkDuration;
+  while (!handshakes_.is_empty() || !excess_handshakes_.is_empty()) {
+    const TimePoint now = read_clock();
     if (now >= end_time) return handshake_timer_.set_deadline(now);
-    if (!server_.get_output().has_budget(now, TrafficClass::kUnauthenticated))
-      return handshake_timer_.set_deadline(now + kRetryInterval);
-    const std::uint32_t index = handshakes_.get_first_index();
-    handshakes_.remove_index(index);
+    Session* session = find_next_handshake(now);
+    if (session == nullptr) return handshake_timer_.set_deadline(now + kRetryInterval);
     const Duration start_cpu_time = read_thread_cpu_time();
-    sessions_[index]->advance_handshake();
+    session->advance_handshake();
     handshake_time_ += read_thread_cpu_time() - start_cpu_time;
   }
 }

@@ -2,10 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "protocol/session_rules.h"
 #include "runtime/host/node_host.h"
 #include "serve/flow_control.h"
+#include "serve/tcp_account.h"
 #include "websocket/tls_credentials.h"
-#include "webtransport/eviction_order.h"
+#include "webtransport/connected_sessions.h"
+#include "webtransport/handshake_classifier.h"
 
 namespace braidcast {
 
@@ -30,7 +33,7 @@ struct WebSocketStatistics {
 };
 
 // Accepts the WebSocket viewers of one serving thread. To the server, a session is a viewer at its TCP address.
-class WebSocketListener final : public ReliableTransport, private FlowControl {
+class WebSocketListener final : public ReliableTransport, private FlowControl, private SessionRegistry {
  public:
   // `server` is that of the node of `host`. Throws UserError.
   WebSocketListener(NodeHost& host, Server& server, const WebSocketListenerConfig& config);
@@ -38,6 +41,7 @@ class WebSocketListener final : public ReliableTransport, private FlowControl {
 
   // Applies to later handshakes.
   void set_credentials(TlsCredentials credentials) { config_.credentials = std::move(credentials); }
+  [[nodiscard]] Endpoint get_local_endpoint() const;
   [[nodiscard]] WebSocketStatistics get_statistics() const;
   // The processor time of all handshakes.
   [[nodiscard]] Duration get_handshake_time() const { return handshake_time_; }
@@ -49,10 +53,13 @@ class WebSocketListener final : public ReliableTransport, private FlowControl {
 
   bool poll_writable(const Endpoint& destination, ConnectionId id) override;
   DataRate reserve_overhead(const Endpoint& destination, ConnectionId id, DataRate committed_rate) override;
+  void authenticate_session(TimePoint now, const Endpoint& peer, const SessionProof& proof) override;
   void poll_send_queues();
   void accept_connections();
   // Returns whether a session from `peer` fits, which may take the slot of another.
   bool reserve_slot(TimePoint now, const Endpoint& peer);
+  // Requires a handshake with input. Returns null if the next one has no budget.
+  [[nodiscard]] Session* find_next_handshake(TimePoint now) const;
   void advance_handshakes();
   void process_timeouts();
   void update_timer() { timer_.set_deadline(timeouts_.get_first_time()); }
@@ -69,7 +76,12 @@ class WebSocketListener final : public ReliableTransport, private FlowControl {
   IndexedHeap send_queues_;  // The sessions with queued bytes, by when their state was last read.
   DataRate reserved_rate_;   // The sum over the sessions.
   IndexedHeap timeouts_;
-  IndexedHeap handshakes_;  // The sessions whose handshake has unread input, oldest first.
+  IndexedHeap handshakes_;          // The sessions whose handshake has unread input, oldest first.
+  IndexedHeap excess_handshakes_;   // The same for TrafficClass::kExcess: those that were answered, then the newest.
+  IndexedHeap throttled_sessions_;  // Those whose burst waits for the queues of its token.
+  HandshakeClassifier handshake_classifier_;
+  ConnectedSessions connected_sessions_;
+  TcpLedger ledger_;
   EvictionOrder eviction_order_;
   EvictionOrder handshake_eviction_order_;
   int handshake_count_ = 0;

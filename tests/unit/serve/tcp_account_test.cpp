@@ -21,7 +21,7 @@ class DiscardingOutput final : public NodeOutput {
 
 // A kernel's socket, in packets of kMaxIpPacketSize. It notices each loss after one round trip.
 struct ModelSocket {
-  explicit ModelSocket(PacedOutput& output) : account(output) {}
+  ModelSocket(PacedOutput& output, TcpLedger& ledger) : account(output, ledger) {}
 
   // Returns the packets that leave in this millisecond. Nothing does while the link is down.
   int send_packets(int time_ms, bool is_link_up, Random& random) {
@@ -56,8 +56,9 @@ TEST(TcpAccountTest, NoSecondExceedsTheCapWhenLossyConnectionsReturnFromOutagesB
   PacedOutput output(network);
   output.set_limit(TimePoint{}, kCap);
   Random random(1);
+  TcpLedger ledger;
   std::deque<ModelSocket> sockets;
-  while (sockets.size() < 12) sockets.emplace_back(output);
+  while (sockets.size() < 12) sockets.emplace_back(output, ledger);
   Endpoint tcp_peer;
   tcp_peer.transport = Transport::kWebSocket;
   const Bytes packet(kMaxIpPacketSize.bytes - tcp_peer.get_header_size().bytes);
@@ -90,11 +91,55 @@ TEST(TcpAccountTest, NoSecondExceedsTheCapWhenLossyConnectionsReturnFromOutagesB
   EXPECT_GT(kMaxIpPacketSize * std::reduce(packet_counts.begin(), packet_counts.end()), kCap * 0.85 * 30s);
 }
 
+TEST(TcpAccountTest, TokenThatReadsNothingLeavesTheCapToOthersAndLosesItsOldConnections) {
+  DiscardingOutput network;
+  PacedOutput output(network);
+  output.set_limit(TimePoint{}, kCap);
+  TcpLedger ledger;
+  TcpAccount viewer(output, ledger);
+  viewer.set_token(2);
+  viewer.set_committed_rate(DataRate::from_mbps(1));
+  std::deque<TcpAccount> accounts;
+  constexpr TcpSendState kStalledState{.unsent_size = 20'000};
+  int closed_count = 0;
+  for (TimePoint now{}; now < TimePoint{10s}; now += 10ms) {
+    output.get_window().advance_time(now);
+    TcpAccount& account = accounts.emplace_back(output, ledger);
+    account.set_token(1);
+    account.can_queue_burst() ? account.update_state(now, kStalledState) : accounts.pop_back();
+    for (; !accounts.empty() && accounts.front().must_yield(now); ++closed_count) accounts.pop_front();
+    // After 5 s, UDP viewers take 80% of the cap.
+    if (now > TimePoint{5s}) output.get_window().add_sent_size(now, kCap * 8ms);
+    ASSERT_TRUE(viewer.can_queue_burst());
+    ASSERT_LE(output.get_window().get_queued_size(), kCap * 520ms);
+    if (now < TimePoint{5s} || now > TimePoint{8s}) ASSERT_LE(output.get_burst_time(8), now);
+  }
+  EXPECT_GT(closed_count, 0);
+}
+
+TEST(TcpAccountTest, QueuedBytesAlsoHoldBackOutputWithoutMedia) {
+  DiscardingOutput network;
+  PacedOutput output(network);
+  const TimePoint now{};
+  output.set_limit(now, kCap);
+  TcpLedger ledger;
+  TcpAccount account(output, ledger);
+  account.add_message(output.get_window().get_headroom().bytes, {});
+  const Bytes message(100);
+  output.send_owner_message(now, {}, message);
+  output.send_handshake_reply(now, {}, message);
+  output.send_unauthenticated_reply(now, {}, message);
+  EXPECT_EQ(output.get_sent_size(), DataSize{});
+  EXPECT_GT(output.get_control_time(), now);
+  EXPECT_FALSE(output.has_budget(now, TrafficClass::kAuthenticated));
+}
+
 TEST(TcpAccountTest, OverheadFallsFromTheWorstLinksToTheMeasuredOne) {
   DiscardingOutput network;
   PacedOutput output(network);
   output.set_limit(TimePoint{}, kCap);
-  TcpAccount account(output);
+  TcpLedger ledger;
+  TcpAccount account(output, ledger);
   account.update_state(TimePoint{}, {.ip_size_ratio = 1.036, .min_rtt = 20ms});
   EXPECT_NEAR(account.compute_overhead_ratio(), 0.21, 0.01);
   account.update_state(TimePoint{}, {.sent_ip_size = {10'000'000}, .ip_size_ratio = 1.036, .min_rtt = 20ms});

@@ -129,6 +129,13 @@ TEST_P(TlsStreamTest, UpdatesKeysOnlyInTls13) {
     SSL_key_update(client_.get(), type);
     check_echo(100);
   }
+  const auto repeat_updates = [&] {
+    for (int count = 0; count < 20; ++count) {
+      SSL_key_update(client_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+      check_echo(100);
+    }
+  };
+  EXPECT_THAT(repeat_updates, ThrowsMessage<StreamError>(HasSubstr("too many TLS key updates")));
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, TlsStreamTest, testing::Values(TLS1_2_VERSION, TLS1_3_VERSION));

@@ -45,12 +45,34 @@ TEST(WebSocketStreamTest, BoundsTheHeaderAndThePongsOfAClient) {
   EXPECT_THAT(send_pings, ThrowsMessage<StreamError>(HasSubstr("too many pings")));
 }
 
-TEST(WebSocketStreamTest, EchoesACloseFrame) {
+Bytes take_control_frame(WebSocketPair::Side& side) {
+  EXPECT_THAT(side.output.take_bytes(), testing::IsEmpty());
+  if (side.stream.has_control_frame()) side.stream.send_control_frame(side.output);
+  const ByteView frame = side.output.take_bytes();
+  return {frame.begin(), frame.end()};
+}
+
+TEST(WebSocketStreamTest, AnswersOnlyTheLatestPingAndOnlyOnRequest) {
   WebSocketPair pair(nullptr, nullptr);
   pair.complete_handshake();
-  EXPECT_THROW(pair.server.receive_bytes({0x88, 0x82, 0, 0, 0, 0, 0x03, 0xE8}), StreamError);
-  const ByteView reply = pair.server.output.take_bytes();
-  EXPECT_EQ(Bytes(reply.begin(), reply.end()), (Bytes{0x88, 2, 0x03, 0xE8}));
+  for (const std::uint8_t value : {1, 2, 3}) pair.server.receive_bytes({0x89, 0x81, 0, 0, 0, 0, value});
+  EXPECT_EQ(take_control_frame(pair.server), (Bytes{0x8A, 1, 3}));
+  EXPECT_FALSE(pair.server.stream.has_control_frame());
+}
+
+TEST(WebSocketStreamTest, ClosesWithThePeersValidCodeOrWithAProtocolError) {
+  for (const auto& [input, expected_code] : {std::pair{Bytes{0x88, 0x82, 0, 0, 0, 0, 0x03, 0xE8}, 1000},
+                                             {{0x88, 0x83, 0, 0, 0, 0, 0x03, 0xE9, 'a'}, 1001},
+                                             {{0x88, 0x80, 0, 0, 0, 0}, 1000},
+                                             {{0x88, 0x81, 0, 0, 0, 0, 0x03}, 1002},
+                                             {{0x88, 0x82, 0, 0, 0, 0, 0x03, 0xED}, 1002},
+                                             {{0x81, 0x80, 0, 0, 0, 0}, 1002}}) {
+    WebSocketPair pair(nullptr, nullptr);
+    pair.complete_handshake();
+    EXPECT_THROW(pair.server.receive_bytes(input), StreamError);
+    EXPECT_THAT(take_control_frame(pair.server),
+                testing::ElementsAre(0x88, 2, expected_code >> 8, expected_code & 0xFF));
+  }
 }
 
 }  // namespace

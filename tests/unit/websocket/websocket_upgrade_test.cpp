@@ -37,6 +37,7 @@ TEST(WebSocketUpgradeTest, RefusesOtherRequestsWithTheirStatus) {
                                                   {"/braidcast", "/braidcast/", "404"},
                                                   {"Upgrade: websocket", "Upgrade: h2c", "426"},
                                                   {"Version: 13", "Version: 8", "426"},
+                                                  {"Host:", "Other:", "400"},
                                                   {kKey, "c2hvcnQ=", "400"}}) {
     const UpgradeResponse response = answer_changed_request(text, replacement);
     EXPECT_FALSE(response.is_accepted) << replacement;
@@ -51,6 +52,17 @@ TEST(WebSocketUpgradeTest, ClientRequiresTheAcceptValueOfItsKey) {
   EXPECT_THROW(check_upgrade_response("SSH-2.0\r\n\r\n", kKey), StreamError);
   EXPECT_THAT([] { check_upgrade_response("HTTP/1.1 403 Forbidden\r\n\r\n", kKey); },
               testing::ThrowsMessage<StreamError>(testing::HasSubstr("403")));
+}
+
+TEST(WebSocketUpgradeTest, ClientRequiresAnUpgradeWithoutExtensionOrSubprotocol) {
+  for (const auto& [text, replacement] :
+       {std::pair{"Upgrade: websocket", "Upgrade: h2c"},
+        {"Connection: Upgrade", "Connection: close"},
+        {"Connection:", "Sec-WebSocket-Extensions: permessage-deflate\r\nConnection:"},
+        {"Connection:", "Sec-WebSocket-Protocol: chat\r\nConnection:"}}) {
+    const std::string response = absl::StrReplaceAll(answer_changed_request("GET", "GET").text, {{text, replacement}});
+    EXPECT_THROW(check_upgrade_response(response, kKey), StreamError) << replacement;
+  }
 }
 
 }  // namespace

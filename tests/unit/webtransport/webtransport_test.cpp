@@ -112,6 +112,7 @@ class WebTransportTest : public testing::Test, public TransportBudget {
   std::vector<Bytes> send_media(const Endpoint& destination) {
     const PacketSelection selection{segment.parts[0].get(), make_prefix_mask(kMaxBurstPacketCount)};
     const Burst burst{destination, {&selection, 1}, kStatus};
+    server->authenticate_session(now, destination, {.has_connection = true});
     server->send_burst(now, burst);
     std::vector<Bytes> datagrams;
     for (const ByteView datagram : list_datagrams(burst)) {
@@ -316,14 +317,18 @@ TEST_F(WebTransportTest, RestartedServerEndsTheOldSessionWithinARoundTrip) {
   EXPECT_EQ(client.tunnel.get_session_count(), 0U);
 }
 
-TEST_F(WebTransportTest, OnlyAuthenticatedRepliesKeepASessionOpen) {
+TEST_F(WebTransportTest, OnlyTheServersCheckKeepsASessionOpen) {
   Client& refused = connect_client();
   Client& accepted = connect_client();
   for (int second = 0; second < 75; ++second, advance_time(1s)) {
     if (second < 7) refused.send_message(kHello);
     if (second < 7) server->send_burst(now, {refused.endpoint, {}, kRefusal});
+    if (second < 7) server->send_burst(now, {refused.endpoint, {}, kStatus});
     if (second < 65) accepted.send_message(kHello);
-    if (second < 40) server->send_burst(now, {accepted.endpoint, {}, kStatus});
+    if (second < 40) {
+      server->authenticate_session(now, accepted.endpoint, {.has_connection = true});
+      server->send_burst(now, {accepted.endpoint, {}, kStatus});
+    }
     EXPECT_EQ(server->has_peer(refused.endpoint), second <= 8) << second;
     EXPECT_EQ(server->has_peer(accepted.endpoint), second <= 69) << second;
   }
@@ -361,15 +366,51 @@ TEST_F(WebTransportTest, FullServerReplacesOnlyASessionWithoutAConnectionOfTheBu
   restart_server();
   const Client& spare = add_client(0x7F000003);
   const Client& playing = connect_client();
-  server->send_burst(now, {playing.endpoint, {}, kStatus});
+  server->authenticate_session(now, playing.endpoint, {.has_connection = true});
   for (int index = 0; index < 3; ++index) {
     const Client& waiting = connect_client();
-    server->send_burst(now, {waiting.endpoint, {}, ByteArray<9>{static_cast<std::uint8_t>(MessageType::kWelcome)}});
+    server->authenticate_session(now, waiting.endpoint, {});
   }
   const Client& newcomer = add_client(0x7F000004);
   advance_time(2s);
   for (const Client* client : {&spare, &playing, &newcomer}) EXPECT_TRUE(server->has_peer(client->endpoint));
   EXPECT_EQ(server->get_session_count(), 5U);
+}
+
+TEST_F(WebTransportTest, TokenThatHoldsAllSessionsLosesItsLatestToAnotherToken) {
+  config.get_max_session_count = [] { return 8; };
+  restart_server();
+  const auto open_connections = [&](std::uint32_t address, std::uint64_t token_id, int count) {
+    for (; count > 0; --count) add_client(address);
+    advance_time(1500ms);
+    for (const Client& client : clients) {
+      server->authenticate_session(now, client.endpoint,
+                                   {client.endpoint.address == clients[0].endpoint.address ? 1 : token_id, true});
+      advance_time(5ms);
+    }
+  };
+  open_connections(0x7F000002, 1, 8);
+  open_connections(0x7F000002, 1, 1);
+  EXPECT_FALSE(server->has_peer(clients[8].endpoint));
+  open_connections(0x7F000003, 2, 1);
+  EXPECT_TRUE(server->has_peer(clients[9].endpoint));
+  for (int index = 0; index < 8; ++index) EXPECT_EQ(server->has_peer(clients[index].endpoint), index < 7) << index;
+}
+
+TEST_F(WebTransportTest, AnswersOnlyAFullSizedPacketOfAnotherVersionWithItsOwnVersion) {
+  const auto exchange_packet = [&](ByteArray<4> version, std::size_t size) {
+    Bytes packet{0xC0, version[0], version[1], version[2], version[3], 2, 'd', 'd', 1, 's'};
+    packet.resize(size);
+    packets.clear();
+    server->receive_packet(now, {Endpoint{}, packet});
+    return packets.empty() ? Bytes{} : Bytes(packets[0].payload.begin() + 1, packets[0].payload.end());
+  };
+  const Bytes expected{0, 0, 0, 0, 1, 's', 2, 'd', 'd', 0, 0, 0, 1};
+  EXPECT_EQ(exchange_packet({0x1A, 0x2A, 0x3A, 0x4A}, 1200), expected);
+  EXPECT_EQ(exchange_packet({0x6B, 0x33, 0x43, 0xCF}, 1200), expected);  // Version 2.
+  EXPECT_THAT(exchange_packet({0x1A, 0x2A, 0x3A, 0x4A}, 1199), testing::IsEmpty());
+  EXPECT_THAT(exchange_packet({0, 0, 0, 0}, 1200), testing::IsEmpty());
+  EXPECT_EQ(charged_size, server_host.sent_size);
 }
 
 TEST_F(WebTransportTest, OneAddressCannotUseUpTheBudgetForHandshakes) {
