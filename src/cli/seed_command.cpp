@@ -95,10 +95,12 @@ SeederSettings make_settings(const SeedOptions& options, const Endpoint& local_e
   return {config, names, load_websocket_settings(options.websocket)};
 }
 
-SeederSettings reload_settings(const Endpoint& local_endpoint) {
+SeederSettings reload_settings(const WebSocketOptions& running_websocket, const Endpoint& local_endpoint) {
   const auto options = std::make_shared<SeedOptions>();
   parse_command_again([&](CLI::App& parser) { add_seed_options(parser, options); },
                       {"--upload-cap-mbps", "--publisher", "--peers"});
+  // Changes to these options take a restart, so only the contents of their files are reloaded.
+  options->websocket = running_websocket;
   return make_settings(*options, local_endpoint);
 }
 
@@ -125,7 +127,7 @@ int run_seed_command(const SeedOptions& options, bool has_config_file) {
     thread_count = role.host.make_decorator ? 1 : choose_serving_thread_count(config.upload_cap, count_usable_cores());
   std::function<SeederSettings()> reload;
   if (has_config_file) {
-    reload = std::bind_front(reload_settings, local_endpoint);
+    reload = std::bind_front(reload_settings, options.websocket, local_endpoint);
   } else if (!options.websocket.certificate_path.empty()) {
     reload = std::bind_front(make_settings, options, local_endpoint);
   }

@@ -111,6 +111,24 @@ def test_sighup_reloads_a_valid_certificate_and_keeps_connections(deployment, tm
         assert_ping_is_answered(connection)
 
 
+@pytest.mark.parametrize("has_staged_certificate", [True, False])
+def test_sighup_keeps_the_tls_options_that_take_a_restart(deployment, tmp_path, has_staged_certificate):
+    def format_options(host, certificate):
+        return f'websocket-host = "{host}"\ntls-certificate = "{certificate[0]}"\ntls-key = "{certificate[1]}"\n'
+
+    certificate, port, path = create_certificate(tmp_path), allocate_port(), tmp_path / "seed.toml"
+    path.write_text(format_options("localhost", certificate))
+    seeder = deployment.start_seeder("--websocket-listen", f"127.0.0.1:{port}", "--config", path)
+    seeder.port = port
+    open_websocket(seeder, certificate).close()
+    staged_certificate = create_certificate(tmp_path, "staged", host="other.test")
+    path.write_text(format_options("other.test", staged_certificate) if has_staged_certificate else "")
+    seeder.send_signal(signal.SIGHUP)
+    seeder.wait_for_log("reloaded --upload-cap-mbps")
+    assert "--tls-certificate has changed, which takes a restart" in seeder.read_log()
+    open_websocket(seeder, certificate).close()
+
+
 def test_connections_without_a_token_are_closed(deployment, tmp_path):
     certificate = create_certificate(tmp_path)
     seeder = start_seeder(deployment, certificate)
