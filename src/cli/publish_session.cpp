@@ -134,7 +134,7 @@ void PublishSession::handle_input_event(const InputEvent& event) {
   } else if (std::holds_alternative<InputLoss>(event)) {
     publisher_.call_node([&](TimePoint now) { publisher_.get_node().add_input_loss(now); });
   } else if (const auto* hold = std::get_if<InputHold>(&event)) {
-    publisher_.get_node().record_held_input(hold->arrival_time);
+    publisher_.get_node().record_held_input(read_clock(), hold->arrival_time);
   } else if (const auto* log = std::get_if<LogEvent>(&event)) {
     process_.handle_common_event(*log);
   } else if (const auto* finished = std::get_if<FinishedEvent>(&event)) {

@@ -38,9 +38,10 @@ struct InputState {
   bool follows_other_broadcast = false;  // It may not continue the stream of the newest commit.
   SegmentNumber own_predecessor = 0;     // If not 0, the own commit to continue from when it passes a stopped epoch.
 
-  void record_arrival(TimePoint time) {
+  // The input may have held what arrived at `time` until `now`, and so may that of the other publisher.
+  void record_arrival(TimePoint now, TimePoint time) {
     first_arrival_time = std::min(first_arrival_time, time);
-    if (time - std::exchange(last_arrival_time, time) > kMaxFeedOffset) resume_time = time;
+    if (time - std::exchange(last_arrival_time, time) > kMaxFeedOffset) resume_time = now;
   }
   // An encoder writes at least once a second, even at the lowest frame rates.
   [[nodiscard]] bool is_flowing(TimePoint now) const { return now - last_arrival_time <= 1s; }

@@ -112,7 +112,7 @@ class Publisher : public Node {
   // Records that packets are missing in the open segment, or else at the start of the next.
   void add_input_loss(TimePoint now);
   // Records that the input holds media back while it checks it for losses, and so is not idle.
-  void record_held_input(TimePoint arrival_time);
+  void record_held_input(TimePoint now, TimePoint arrival_time);
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
   void process_timeouts(TimePoint now) override;
@@ -125,7 +125,7 @@ class Publisher : public Node {
   void refuse_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat);
   HeartbeatReply handle_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat, bool is_relayed);
   void feed_pipeline(TimePoint now);
-  void record_input_arrival(TimePoint arrival_time);
+  void record_input_arrival(TimePoint now, TimePoint arrival_time);
   void update_input_state(TimePoint now);
   [[nodiscard]] StandbyId get_offered_standby_id(TimePoint now);
   void commit_acknowledged_segments(TimePoint now);

@@ -22,16 +22,16 @@ void Publisher::append_media(TimePoint now, TimePoint ingest_time, ByteView medi
   if (input_.has_ended) return;
   // Held media whose wait expires after the feed has stopped is no new input, and so no reason to take over.
   if (ingest_time - held_input_time_ > kMaxFeedOffset || now - ingest_time < kMaxFeedOffset)
-    record_input_arrival(ingest_time);
+    record_input_arrival(now, ingest_time);
   append_filler(now, ingest_time, media);
 }
 
-void Publisher::record_held_input(TimePoint arrival_time) {
+void Publisher::record_held_input(TimePoint now, TimePoint arrival_time) {
   held_input_time_ = arrival_time;
-  record_input_arrival(arrival_time);
+  record_input_arrival(now, arrival_time);
 }
 
-void Publisher::record_input_arrival(TimePoint arrival_time) {
+void Publisher::record_input_arrival(TimePoint now, TimePoint arrival_time) {
   if (input_.last_arrival_time == kDistantPast) {
     segment_before_input_ = epoch_controller_.get_newest_commit_segment();
     // A pipe that was empty when it was first read begins only now.
@@ -39,7 +39,7 @@ void Publisher::record_input_arrival(TimePoint arrival_time) {
     if (!input_config_.file && (input_config_.is_input_finite || arrival_time - kMinStartSilence > start_time_))
       sequencer_.get_tracker().record_feed_start(arrival_time);
   }
-  input_.record_arrival(std::max(arrival_time, held_input_time_));
+  input_.record_arrival(now, std::max(arrival_time, held_input_time_));
   sequencer_.record_input_start(input_.first_arrival_time);
 }
 
@@ -131,7 +131,7 @@ void Publisher::update_input_state(TimePoint now) {
       has_lead && !tracker.get_newest_commit()->flags.is_end_of_stream ? std::min(lead_start_time_, now) : kNever;
   // Input that waits to be published counts as arriving, so that it takes over from an idle publisher.
   if (now - lead_start_time_ > kMaxPublicationDelay || sequencer_.get_read_request(now).is_paused)
-    input_.record_arrival(now);
+    input_.record_arrival(now, now);
 
   input_.can_pause = input_config_.file.has_value();
   if (input_.has_same_feed) {

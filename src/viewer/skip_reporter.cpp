@@ -155,7 +155,11 @@ bool SkipReporter::overlaps_report(const TimelineEntry& entry) const {
 }
 
 bool SkipReporter::is_first_entry_redundant(Entries entries) const {
-  return has_begun() ? measure_later_gap(entries).value_or(1s) <= 0s : entries.front().is_replaced;
+  const TimelineEntry& first = entries.front();
+  if (!has_begun()) return first.is_replaced;
+  // Each publisher makes its own estimate of a gap, so a successor may offer the same media at a close position.
+  const std::optional<Duration> distance = first.is_replaced && !first.commit ? locate_entry(first) : std::nullopt;
+  return measure_later_gap(entries).value_or(Duration::max()) <= (distance >= 0s ? *distance + kMaxEstimateError : 0s);
 }
 
 TimePoint SkipReporter::compute_report_time(Entries entries) const {
@@ -217,6 +221,8 @@ void SkipReporter::report_media_before(const TimelineEntry& entry) {
       has_played_ && cursor_.last_segment != 0 && entry.descriptor.value().timeline != cursor_.timeline;
   if (is_contiguous(entry) || *gap < 1ms) gap = std::min<Duration>(*gap, 0s);
   cursor_.align_with_segment(entry.descriptor.value(), find_ingest_time(entry), *gap);
+  // A successor may yet publish this segment, after its own estimate of the gap.
+  if (!entry.commit && *gap > kMaxEstimateError) cursor_.min_position -= kMaxEstimateError;
   unlocated_duration_ = {};
   if (entry.segment - 1 > cursor_.last_segment || (*gap > kMaxEstimateError && entry.is_complete())) {
     const bool is_late = cursor_.last_segment == 0 || is_at_saved_cursor();

@@ -349,7 +349,7 @@ TEST_F(FiniteInputTest, InputThatIsHeldForItsLossCheckIsNotIdle) {
   ingest_source_segment(0);
   advance_time(500ms);
   EXPECT_EQ(send_heartbeat(0).activity, PublisherActivity::kIdle);
-  publisher_.record_held_input(now_);
+  publisher_.record_held_input(now_, now_);
   EXPECT_EQ(send_heartbeat(0).activity, PublisherActivity::kIngesting);
 }
 
@@ -357,13 +357,36 @@ TEST_F(TakeoverTest, HeldInputThatExpiresAfterACommonStopCausesNoTakeover) {
   advance_time(3s, true);
   advance_time(100ms);
   const TimePoint stop_time = now_;
-  publisher_.record_held_input(stop_time);
+  publisher_.record_held_input(now_, stop_time);
   advance_time(300ms);
   report_activity(PublisherActivity::kIdle);
   advance_time(120ms);
   publisher_.append_media(now_, stop_time + 10ms, media_);
   advance_time(1s);
   EXPECT_EQ(get_epoch(), 0);
+}
+
+// The last frame may be incomplete, so every segmenter holds it for 2.5 s.
+TEST_F(TakeoverTest, LastFrameBeforeACommonOutageCausesNoTakeover) {
+  advance_time(3s, true);
+  const TimePoint stop_time = now_;
+  report_activity(PublisherActivity::kIdle);
+  advance_time(2500ms);
+  publisher_.append_media(now_, stop_time + 40ms, media_);
+  advance_time(1s);
+  EXPECT_EQ(get_epoch(), 0);
+}
+
+// Every publisher holds the first datagrams of a new sender for a while.
+TEST_F(TakeoverTest, WaitForTheActivePublisherCountsFromTheReleaseOfHeldInput) {
+  advance_time(3s, true);
+  report_activity(PublisherActivity::kIdle);
+  advance_time(3s);
+  for (Duration age = 600ms; age > 0s; age -= 40ms) publisher_.append_media(now_, now_ - age, media_);
+  advance_time(400ms, true);
+  EXPECT_EQ(get_epoch(), 0);
+  advance_time(300ms, true);
+  EXPECT_NE(get_epoch(), 0);
 }
 
 class DamagedInputTest : public FiniteInputTest {

@@ -18,6 +18,32 @@ class BurstWithGapTest : public PlayoutTest {
   }
 };
 
+// The input resumes after a gap, and a successor publishes the first segment again. The parameters are the length of
+// the gap and the difference of the two publishers' estimates, in microseconds.
+class TakeoverAfterGapTest : public PlayoutTest, public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(TakeoverAfterGapTest, PlaysTheSegmentAndReportsOnlyTheGap) {
+  const auto [gap_s, difference_us] = GetParam();
+  deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
+  advance_time(1s * (1 + gap_s));
+  playout.add_edge(now, describe_segment(1 + gap_s, kOldEpoch + 2));
+  playout.process_timeouts(now);
+  advance_time(1s * (1 + gap_s) + 50ms);
+  for (const int index : {0, 1}) {
+    SegmentDescriptor descriptor = describe_segment(1 + gap_s + index, kNewEpoch + index, kOldEpoch);
+    descriptor.position += 1us * difference_us;
+    playout.add_edge(now, descriptor);
+    playout.process_timeouts(now);
+    deliver_segment(seal_segment(descriptor));
+  }
+  EXPECT_LE(abs(sum_reports_until(20s) - 1s * gap_s), 1ms);
+  EXPECT_EQ(output.get_events<SkippedEvent>().size(), 1U);
+  EXPECT_EQ(playout.get_played_count(), 3U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Estimates, TakeoverAfterGapTest,
+                         testing::Combine(testing::Values(3, 6), testing::Values(-300, 0, 300)));
+
 TEST_F(BurstWithGapTest, UnusedNumberDoesNotDelayTheLaterSegments) {
   deliver_segments({0, 1, 3, 4, 5});
   EXPECT_THAT(list_reports_until(4650ms), ElementsAre(kOldEpoch + 2));
