@@ -15,6 +15,24 @@ A pool took any 64 streams, whatever they cost. Figures are simulated unless the
 - A test with caps of 1 Mbit/s and streams of 150 kbit/s skipped 76 segments and refused nothing. The cause was not traced; control messages are not in the budget.
 - When one of four streams rose tenfold, the others' viewers skipped 115 segments. With its viewers treated as new ones, they skip none.
 
+## Admission across restarts
+
+The first design kept the admission in the replica, so a restart or an empty window made a stream new again. Only the last option was built.
+
+| where a restarted seeder gets it | assessment |
+| --- | --- |
+| The signed position alone | It shows that a stream is old, but not its admitted rate or its size. It remains the fallback. |
+| A file | A seeder with an empty disk needs the same answer. |
+| A rate in the lease, merged by maximum and covered by the digest | One idle seeder would admit a rise for the whole pool. Seeders of 0.4.0 would compute other digests, and exchange all leases twice a second during an upgrade. |
+| A report beside each digest and lease, which a seeder adopts only while it has no rate of its own | Built. It needs no merge rule, and old seeders skip it. |
+
+The report also has the present rate, so a seeder that has refused a stream can tell when it fits without fetching it. A replica that only registers and watches the commits was rejected for that, because the publisher would wait for its acknowledgements.
+
+Rates are estimates, so they only decide early. The limit itself is on bytes, and is checked whenever the media received since the last check could have used up the room. For an
+admitted stream, the first 3 s after a restart or a pause do not count as a rate, because a single keyframe's segment can have several times the mean.
+
+The overhead is a model. The resident size was rejected, because it does not fall when a stream is stopped, and because anyone who opens sessions could then end a stream.
+
 ## The CPU estimate
 
 On real processes and eight cores, `fifty_streams` refused switching viewers, and skipped 162 of 15,986 and 154 of 15,907 (seeds 1 and 2). The simulator

@@ -176,10 +176,11 @@ groups:
           summary: Viewers wait because the seeders that they reach are full, or are being shed
 
       # The rules above sum a pool's streams, so large ones would mask a small one.
+      # A seeder that knows of no segment yet has an age of 0, and no vote.
       - alert: BraidcastStreamStopped
         expr: >-
-          min by (stream, stream_name) (braidcast_seeder_stream_segment_age_seconds{stream_name!=""}) > 10
-          and min by (stream, stream_name) (braidcast_seeder_stream_live) == 1
+          min by (stream, stream_name) (braidcast_seeder_stream_segment_age_seconds{stream_name!=""} > 0) > 10
+          and min by (stream, stream_name) (braidcast_seeder_stream_live and braidcast_seeder_stream_segment_age_seconds > 0) == 1
         labels: {severity: critical}
         annotations:
           summary: "Stream {{ $labels.stream_name }} has not ended, but gets no new segments"

@@ -386,6 +386,9 @@ tests:
       - *publishing
       - {series: 'braidcast_seeder_stream_live{instance="s", stream_name="stopped"}', values: 1x49}
       - {series: 'braidcast_seeder_stream_segment_age_seconds{instance="s", stream_name="stopped"}', values: 0+5x49}
+      # This seeder has restarted, and knows of no segment.
+      - {series: 'braidcast_seeder_stream_live{instance="t", stream_name="stopped"}', values: 0x49}
+      - {series: 'braidcast_seeder_stream_segment_age_seconds{instance="t", stream_name="stopped"}', values: 0x49}
       - {series: 'braidcast_seeder_stream_live{instance="s", stream_name="ended"}', values: 0x49}
       - {series: 'braidcast_seeder_stream_segment_age_seconds{instance="s", stream_name="ended"}', values: 0+5x49}
       - {series: 'braidcast_seeder_stream_live{instance="s", stream_name="large"}', values: 1x49}

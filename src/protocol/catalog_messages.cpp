@@ -2,10 +2,47 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <cmath>
+
 #include "protocol/message_fields.h"
 
 namespace braidcast {
 namespace {
+
+// Code 0 is a rate of 0, and code 255 about 1.2 Gbit/s.
+constexpr DataRate kRateCodeBase = DataRate::from_kbps(4);
+constexpr double kRateCodesPerOctave = 14;
+
+std::uint8_t encode_rate(DataRate rate, bool rounds_up) {
+  if (rate <= DataRate{}) return 0;
+  constexpr double kTolerance = 1e-6;  // A decoded rate keeps its code.
+  const double code = std::log2(rate / kRateCodeBase) * kRateCodesPerOctave;
+  return static_cast<std::uint8_t>(
+      std::clamp(rounds_up ? std::ceil(code - kTolerance) : std::floor(code + kTolerance), 1.0, 255.0));
+}
+
+DataRate decode_rate(std::uint8_t code) {
+  return code == 0 ? DataRate{} : kRateCodeBase * std::exp2(code / kRateCodesPerOctave);
+}
+
+void write_report(WireWriter& writer, const StreamReport& report) {
+  const auto state = static_cast<unsigned>(report.state);
+  writer.write_u8(pack_flags((state & 1U) != 0, (state & 2U) != 0, report.has_withdrawn_replaced_key));
+  writer.write_u8(encode_rate(report.rate, /*rounds_up=*/false));
+  writer.write_u8(encode_rate(report.admitted_rate, /*rounds_up=*/true));
+}
+
+StreamReport read_report(WireReader& reader) {
+  StreamReport report;
+  bool has_low_bit = false;
+  bool has_high_bit = false;
+  reader.read_flags(has_low_bit, has_high_bit, report.has_withdrawn_replaced_key);
+  report.state = static_cast<StreamReport::State>((has_low_bit ? 1 : 0) + (has_high_bit ? 2 : 0));
+  report.rate = decode_rate(reader.read_u8());
+  report.admitted_rate = decode_rate(reader.read_u8());
+  return report;
+}
 
 void write_signed_fields(WireWriter& writer, const Announcement& announcement) {
   writer.write_stream_certificate(announcement.certificate);
@@ -146,6 +183,11 @@ ByteView encode_message(const CatalogMessage& message, const MessageKey& key, Me
       writer.write_u32(contact.pool_tag);
     }
   }
+  if (!message.reports.empty()) {
+    writer.write_extension(ExtensionType::kStreamReports, [&] {
+      for (const StreamReport& report : message.reports) write_report(writer, report);
+    });
+  }
   return finish_message(writer, key);
 }
 
@@ -164,7 +206,15 @@ std::optional<CatalogMessage> decode_control_message(ByteView payload) {
     message.contacts.resize(reader.read_bounded(CatalogMessage::kMaxContactCount));
     for (Contact& contact : message.contacts) contact = {reader.read_endpoint(), reader.read_u32()};
   }
-  return finish_decoding(reader, std::move(message));
+  reader.read_extensions([&](ExtensionType type, WireReader& value) {
+    if (type != ExtensionType::kStreamReports) return false;
+    message.reports.resize(message.kind == CatalogMessage::Kind::kLease ? 1 : message.digests.size());
+    for (StreamReport& report : message.reports) report = read_report(value);
+    return true;
+  });
+  reader.skip_mac();
+  if (!reader.is_complete()) return std::nullopt;
+  return message;
 }
 
 }  // namespace braidcast

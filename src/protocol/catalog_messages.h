@@ -81,6 +81,24 @@ struct Contact {
   bool operator==(const Contact&) const = default;
 };
 
+// What the sender of a CatalogMessage knows of one stream.
+struct StreamReport {
+  enum class State : std::uint8_t {
+    kAbsent,  // It has no replica.
+    kIdle,    // The stream has ended, or it knows no segment.
+    kLive,
+    kStopped,  // The stream has not ended, but gets no new segments.
+  };
+
+  State state = State::kAbsent;
+  bool has_withdrawn_replaced_key = false;
+  // In steps of 5%. The first is rounded down, and the second up.
+  DataRate rate;
+  DataRate admitted_rate;
+
+  bool operator==(const StreamReport&) const = default;
+};
+
 // Between seeders. Authenticated with the pool's control key. A comparison has up to three summaries, in turn.
 struct CatalogMessage {
   enum class Kind : std::uint8_t { kFirstSummary, kSecondSummary, kFinalSummary, kLease };
@@ -94,6 +112,7 @@ struct CatalogMessage {
   std::vector<std::uint32_t> digests;  // In a summary: one for each stream.
   Lease lease;                         // With kLease.
   std::vector<Contact> contacts;       // In a summary: the seeders that the sender has heard last.
+  std::vector<StreamReport> reports;   // One for each digest or for the lease. Release 0.4.0 sends none.
 
   bool operator==(const CatalogMessage&) const = default;
 };

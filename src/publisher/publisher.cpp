@@ -133,7 +133,7 @@ void Publisher::process_timeouts(TimePoint now) {
     commit_acknowledged_segments(now);  // A failure may have lowered the quorum.
     report_seeder_shortage(now);
     revocations_.send_due_messages(now, {}, {});
-    if (announcer_) announcer_->renew_leases(now, registry_.get_live_count());
+    if (announcer_) announcer_->renew_leases(now, registry_);
     finish_if_done(now);
   }
   mirror_.process_timeouts(now);

@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kRenewalInterval = 1s;
 // Another seeder may still grant the lease, or answer.
 constexpr Duration kFailureDelay = 2s;
+// After a longer silence, the seeders that carry the stream need time to register again.
+constexpr Duration kMaxRefusalGap = kRenewalInterval + 500ms;
+constexpr int kSubstituteCount = 2;
 constexpr Duration kWarningInterval = 30s;
 
 }  // namespace
@@ -33,11 +36,36 @@ StreamAnnouncer::StreamAnnouncer(const StreamKey& key, const Secret& entropy, co
 
 void StreamAnnouncer::set_seeders(std::span<const Endpoint> seeders) {
   std::erase_if(seeders_, [&](const auto& entry) { return std::ranges::count(seeders, entry.first) == 0; });
-  for (const Endpoint& seeder : seeders) {
-    const Announcement announcement{.certificate = certificate_,
-                                    .extensions = Announcement::Extensions::make_default()};
-    seeders_.try_emplace(
-        seeder, BootstrapSeeder{{.nonce = compute_cookie(nonce_key_, 0, seeder, 0), .announcement = announcement}});
+  for (const Endpoint& seeder : seeders) add_seeder(seeder).is_substitute = false;
+}
+
+StreamAnnouncer::BootstrapSeeder& StreamAnnouncer::add_seeder(const Endpoint& endpoint) {
+  const Announcement announcement{.certificate = certificate_, .extensions = Announcement::Extensions::make_default()};
+  const LeaseRequest request{.nonce = compute_cookie(nonce_key_, 0, endpoint, 0), .announcement = announcement};
+  return seeders_.try_emplace(endpoint, BootstrapSeeder{request}).first->second;
+}
+
+// A substitute that is no longer registered stays until it has a successor, because it can tell why it has left.
+void StreamAnnouncer::update_substitutes(TimePoint now, const Registrations& registrations) {
+  grant_time_ = std::min(grant_time_, now);
+  const auto is_substitute = [](const auto& entry) { return entry.second.is_substitute; };
+  if (now - grant_time_ < kFailureDelay) {
+    std::erase_if(seeders_, is_substitute);
+    return;
+  }
+  const auto is_reachable = [](const Registration& each) { return each.is_live && !each.is_relayed; };
+  const auto is_lost = [&](const auto& entry) {
+    const auto registration = registrations.find(entry.first);
+    return is_substitute(entry) && (registration == registrations.end() || !is_reachable(registration->second));
+  };
+  for (const auto& [source, registration] : registrations) {
+    if (!is_reachable(registration) || seeders_.contains(source)) continue;
+    if (std::ranges::count_if(seeders_, is_substitute) == kSubstituteCount) {
+      const auto lost_seeder = std::ranges::find_if(seeders_, is_lost);
+      if (lost_seeder == seeders_.end()) return;
+      seeders_.erase(lost_seeder);
+    }
+    add_seeder(source).is_substitute = true;
   }
 }
 
@@ -57,7 +85,10 @@ void StreamAnnouncer::receive_reply(TimePoint now, const Datagram& datagram) {
     sign_record(announcement, signer_);
     send_request(now, datagram.source, seeder.request);
   } else if (reply->result == LeaseResult::kGranted) {
-    refusal_start_time_ = kNever;
+    if (!seeder.is_substitute) {
+      grant_time_ = now;
+      refusal_start_time_ = kNever;
+    }
     if (reply->certificate) update_signing_keys(*reply->certificate, reply->accepts_replaced_key);
     if (std::exchange(has_lease_, true)) return;
     output_.emit_event(LogEvent{LogEvent::Level::kInfo,
@@ -79,17 +110,18 @@ void StreamAnnouncer::update_signing_keys(const StreamCertificate& certificate, 
   *signing_keys_ = certificate.list_keys(accepts_replaced_key_);
 }
 
-void StreamAnnouncer::renew_leases(TimePoint now, int live_seeder_count) {
+void StreamAnnouncer::renew_leases(TimePoint now, const SeederRegistry& registry) {
+  const int live_seeder_count = registry.get_live_count();
+  lacks_seeders_ = live_seeder_count < kMinHolderCount;
   if (now - request_time_ < (has_lease_ ? kRenewalInterval : kFastHeartbeatInterval)) return;
   request_time_ = now;
-  if (live_seeder_count < kMinHolderCount && now - refusal_start_time_ >= kFailureDelay) {
-    request_time_ = kNever;
-    return output_.emit_event(FinishedEvent{refusal_message_});
-  }
+  update_substitutes(now, registry.get_registrations());
   if (live_seeder_count == 0 && now - silence_start_time_ >= kFailureDelay) {
     std::vector<std::string> addresses;
     addresses.reserve(seeders_.size());
-    for (const auto& [endpoint, seeder] : seeders_) addresses.push_back(format_endpoint(endpoint));
+    for (const auto& [endpoint, seeder] : seeders_) {
+      if (!seeder.is_substitute) addresses.push_back(format_endpoint(endpoint));
+    }
     emit_warning(now, fmt::format("no seeder of {} answers; retrying", fmt::join(addresses, ", ")));
   }
   silence_start_time_ = std::min(silence_start_time_, now);
@@ -110,8 +142,13 @@ void StreamAnnouncer::record_refusal(TimePoint now, const Endpoint& seeder, cons
   // One address may belong to another pool by now.
   const auto has_wrong_key = [](const auto& entry) { return entry.second.result == LeaseResult::kWrongKey; };
   if (reply.result != LeaseResult::kWrongKey || std::ranges::all_of(seeders_, has_wrong_key)) {
-    refusal_start_time_ = std::min(refusal_start_time_, now);
-    refusal_message_ = message;
+    if (now - std::exchange(refusal_time_, now) > kMaxRefusalGap) refusal_start_time_ = kNever;
+    refusal_start_time_ = lacks_seeders_ ? std::min(refusal_start_time_, now) : kNever;
+    if (refusal_start_time_ <= now - kFailureDelay) {
+      request_time_ = kNever;
+      seeders_.clear();
+      return output_.emit_event(FinishedEvent{std::move(message)});
+    }
   }
   emit_warning(now, std::move(message));
 }

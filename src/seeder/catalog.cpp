@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kDormancyTimeout = kRetentionDuration + 5s;
 // Each costs every seeder its heartbeats. A publisher and its standby may have several addresses each.
 constexpr std::size_t kMaxPublisherCount = 8;
-// A publisher that the pool refuses has exited by then, and its successor may have a lower bitrate.
-constexpr Duration kRefusalDuration = 10s;
 
 TimePoint get_entry_renewal_time(const std::pair<const Endpoint, CatalogStream::Publisher>& entry) {
   return entry.second.renewal_time;
@@ -51,6 +49,18 @@ std::vector<Lease> CatalogStream::list_leases(TimePoint now) const {
       leases.push_back({publisher.announcement, age, admission_number});
   }
   return leases;
+}
+
+std::vector<Endpoint> CatalogStream::list_publishers() const {
+  std::vector<Endpoint> endpoints;
+  endpoints.reserve(publishers.size());
+  for (const auto& [endpoint, publisher] : publishers) endpoints.push_back(endpoint);
+  return endpoints;
+}
+
+StreamReport CatalogStream::make_report() const {
+  if (admission.is_refused()) return {.has_withdrawn_replaced_key = !accepts_replaced_key};
+  return {state, !accepts_replaced_key, admission.get_rate(), admission.get_admitted_rate()};
 }
 
 LeaseResult Catalog::add_lease(TimePoint now, const Lease& lease) {
@@ -110,12 +120,6 @@ void Catalog::renew_lease(TimePoint now, StreamNumber stream, const Endpoint& pu
   if (const auto entry = publishers.find(publisher); entry != publishers.end()) entry->second.renewal_time = now;
 }
 
-void Catalog::refuse_stream(TimePoint now, StreamNumber stream, LeaseResult reason) {
-  streams_.at(stream).local_refusal = reason;
-  streams_.at(stream).local_refusal_time = now;
-  ++change_count_;
-}
-
 void Catalog::withdraw_replaced_key(TimePoint now, StreamNumber stream, TimePoint end_time) {
   CatalogStream& entry = streams_.at(stream);
   entry.replaced_key_end_time = std::min(entry.replaced_key_end_time, end_time);
@@ -134,10 +138,6 @@ void Catalog::remove_certificates(const std::function<bool(const StreamCertifica
 
 void Catalog::expire_leases(TimePoint now) {
   for (auto& [number, stream] : streams_) {
-    if (now - stream.local_refusal_time >= kRefusalDuration &&
-        std::exchange(stream.local_refusal, LeaseResult::kGranted) != LeaseResult::kGranted) {
-      ++change_count_;
-    }
     change_count_ += std::erase_if(
         stream.publishers, [&](const auto& entry) { return now - entry.second.renewal_time >= kLeaseDuration; });
   }

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "protocol/catalog_messages.h"
+#include "seeder/stream_admission.h"
 
 namespace braidcast {
 
@@ -18,11 +19,10 @@ struct CatalogStream {
   StreamCertificate certificate;  // The newest. Some publishers may have the key that it replaces.
   std::uint64_t admission_number = 0;
   std::map<Endpoint, Publisher> publishers;  // At least one.
-  // Why this seeder has no replica, and since when. Other seeders decide for themselves.
-  LeaseResult local_refusal = LeaseResult::kGranted;
-  TimePoint local_refusal_time = kDistantPast;
-  bool accepts_replaced_key = true;          // Of `certificate`.
-  TimePoint replaced_key_end_time = kNever;  // When that ends.
+  StreamAdmission admission;
+  StreamReport::State state = StreamReport::State::kAbsent;  // Of this seeder's replica.
+  bool accepts_replaced_key = true;                          // Of `certificate`.
+  TimePoint replaced_key_end_time = kNever;                  // When that ends.
 
   [[nodiscard]] TimePoint get_renewal_time() const;
   // Whether its publishers have been silent for longer than the window. Another stream may then replace it.
@@ -30,6 +30,8 @@ struct CatalogStream {
   // Equal on two seeders unless one has something to tell the other.
   [[nodiscard]] std::uint32_t compute_digest(TimePoint now) const;
   [[nodiscard]] std::vector<Lease> list_leases(TimePoint now) const;
+  [[nodiscard]] std::vector<Endpoint> list_publishers() const;
+  [[nodiscard]] StreamReport make_report() const;
 };
 
 class Catalog {
@@ -38,10 +40,11 @@ class Catalog {
   LeaseResult add_lease(TimePoint now, const Lease& lease);
   // Does nothing for an unknown publisher.
   void renew_lease(TimePoint now, StreamNumber stream, const Endpoint& publisher);
-  void refuse_stream(TimePoint now, StreamNumber stream, LeaseResult reason);
+  // These two take a stream of the catalog.
+  StreamAdmission& get_admission(StreamNumber stream) { return streams_.at(stream).admission; }
+  void set_state(StreamNumber stream, StreamReport::State state) { streams_.at(stream).state = state; }
   // The stream's records verify with its replaced key only until `end_time`, or an earlier call's.
   void withdraw_replaced_key(TimePoint now, StreamNumber stream, TimePoint end_time);
-  // Also expires refusals.
   void expire_leases(TimePoint now);
   // Removes the publishers and the streams whose certificates are invalid.
   void remove_certificates(const std::function<bool(const StreamCertificate&)>& is_invalid);
@@ -49,7 +52,7 @@ class Catalog {
   [[nodiscard]] bool has_announcement(const Announcement& announcement) const;
   [[nodiscard]] std::uint64_t get_max_admission_number() const;
   [[nodiscard]] const std::map<StreamNumber, CatalogStream>& get_streams() const { return streams_; }
-  // Grows whenever a stream or a publisher is added or removed, and with each start and end of a refusal.
+  // Grows whenever a stream or a publisher is added or removed, or a key changes.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
  private:

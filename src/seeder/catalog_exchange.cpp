@@ -38,6 +38,8 @@ void CatalogExchange::update_catalog(TimePoint now, std::span<const MemberRecord
                                      std::span<const Endpoint> peers) {
   catalog_.expire_leases(now);
   contacts_.expire_entries(now);
+  std::erase_if(peer_tags_, [&](const auto& entry) { return std::ranges::count(peers, entry.first) == 0; });
+  for (const Endpoint& peer : peers) peer_tags_.try_emplace(peer, 0);
   catalog_.remove_certificates(
       [&](const StreamCertificate& each) { return check_certificate(now, each) != LeaseResult::kGranted; });
   // The window may still have segments that the key has signed, and a peer that sends them must not look corrupt.
@@ -63,10 +65,12 @@ void CatalogExchange::update_catalog(TimePoint now, std::span<const MemberRecord
   if (!peers.empty() && (!is_pool_large || now - peer_comparison_time_ >= kRarePeerComparisonInterval)) {
     peer_comparison_time_ = now;
     const std::size_t first_index = random_.draw_index(peers.size());
-    for (std::size_t offset = 0; offset < kComparedPeerCount; ++offset)
-      recipients[peers[(first_index + offset) % peers.size()]] = 0;
+    for (std::size_t offset = 0; offset < kComparedPeerCount; ++offset) {
+      const Endpoint& peer = peers[(first_index + offset) % peers.size()];
+      recipients.try_emplace(peer, peer_tags_.at(peer));
+    }
   }
-  const CatalogMessage summary{.digests = list_digests(now)};
+  const CatalogMessage summary = make_summary(now, Kind::kFirstSummary);
   for (const auto& [endpoint, pool_tag] : recipients) send_message(now, {endpoint, pool_tag}, summary);
 }
 
@@ -89,7 +93,9 @@ void CatalogExchange::receive_request(TimePoint now, const Datagram& datagram, c
   // A seeder that has just started may not know the earlier streams yet, so its wall clock ranks this one after them.
   const std::uint64_t admission_number = std::max(read_unix_ms(now), catalog_.get_max_admission_number() + 1);
   reply.result = add_lease(now, {request.announcement, {}, admission_number});
-  if (reply.result == LeaseResult::kGranted) reply.result = catalog_.get_streams().at(key.stream).local_refusal;
+  // Its own refusal would end the publisher as soon as an outage hides the seeders that carry the stream.
+  if (reply.result == LeaseResult::kGranted && !catalog_.get_admission(key.stream).is_carried_by_pool(now))
+    reply.result = catalog_.get_admission(key.stream).get_refusal();
   if (reply.result == LeaseResult::kGranted) {
     const CatalogStream& stream = catalog_.get_streams().at(key.stream);
     if (stream.certificate.find_replaced_key()) reply.certificate = stream.certificate;
@@ -101,13 +107,22 @@ void CatalogExchange::receive_request(TimePoint now, const Datagram& datagram, c
 }
 
 void CatalogExchange::receive_message(TimePoint now, const Endpoint& source, const CatalogMessage& message) {
-  if (message.recipient_tag != 0 && !is_same_pool(message.recipient_tag, config_.pool_tag)) return;
+  if (message.recipient_tag != 0 && !is_same_pool(message.recipient_tag, config_.pool_tag) &&
+      !is_same_pool(message.sender_tag, config_.pool_tag)) {
+    return;
+  }
   const Contact sender{source, message.sender_tag};
   if (message.kind != Kind::kFirstSummary && !verify_cookie(now, source, message.echoed_cookie)) return;
   if (message.kind == Kind::kLease) {
-    add_lease(now, message.lease);
+    const StreamCertificate& certificate = message.lease.announcement.certificate;
+    if (add_lease(now, message.lease) != LeaseResult::kGranted || message.reports.empty()) return;
+    StreamReport report = message.reports.front();
+    // The sender may not know of the latest replacement.
+    report.has_withdrawn_replaced_key &= certificate == catalog_.get_streams().at(certificate.get_stream()).certificate;
+    receive_report(now, source, certificate.get_stream(), report);
     return;
   }
+  if (const auto entry = peer_tags_.find(source); entry != peer_tags_.end()) entry->second = message.sender_tag;
   answer_summary(now, sender, message);
   contacts_.add_sender(now, sender);
   for (const Contact& contact : message.contacts) contacts_.add_referral(now, contact);
@@ -118,17 +133,42 @@ void CatalogExchange::answer_summary(TimePoint now, const Contact& sender, const
     for (const auto& [number, stream] : catalog_.get_streams()) {
       if (std::ranges::count(message.digests, stream.compute_digest(now)) > 0) continue;
       for (const Lease& lease : stream.list_leases(now))
-        send_message(now, sender, {.kind = Kind::kLease, .echoed_cookie = message.cookie, .lease = lease});
+        send_message(
+            now, sender,
+            {.kind = Kind::kLease, .echoed_cookie = message.cookie, .lease = lease, .reports = {stream.make_report()}});
     }
   }
-  std::vector<std::uint32_t> digests = list_digests(now);
-  const bool needs_contacts =
-      message.kind == Kind::kFirstSummary && message.contacts.size() < CatalogMessage::kMaxContactCount;
-  if (message.kind == Kind::kFinalSummary || (digests == message.digests && !needs_contacts)) return;
-  send_message(now, sender,
-               {.kind = message.kind == Kind::kFirstSummary ? Kind::kSecondSummary : Kind::kFinalSummary,
-                .echoed_cookie = message.cookie,
-                .digests = std::move(digests)});
+  const bool has_other_reports = receive_summary_reports(now, sender.endpoint, message);
+  if (message.kind == Kind::kFinalSummary) return;
+  const bool is_first = message.kind == Kind::kFirstSummary;
+  CatalogMessage summary = make_summary(now, is_first ? Kind::kSecondSummary : Kind::kFinalSummary);
+  const bool needs_answer =
+      is_first && (has_other_reports || message.contacts.size() < CatalogMessage::kMaxContactCount);
+  if (summary.digests == message.digests && !needs_answer) return;
+  summary.echoed_cookie = message.cookie;
+  send_message(now, sender, std::move(summary));
+}
+
+bool CatalogExchange::receive_summary_reports(TimePoint now, const Endpoint& source, const CatalogMessage& message) {
+  if (message.reports.empty()) return false;
+  bool has_other_reports = false;
+  for (const auto& [number, stream] : catalog_.get_streams()) {
+    const auto digest = std::ranges::find(message.digests, stream.compute_digest(now));
+    if (digest != message.digests.end())
+      has_other_reports |= receive_report(now, source, number, message.reports.at(digest - message.digests.begin()));
+  }
+  return has_other_reports;
+}
+
+bool CatalogExchange::receive_report(TimePoint now, const Endpoint& source, StreamNumber stream,
+                                     const StreamReport& report) {
+  catalog_.get_admission(stream).add_report(now, source, report);
+  const CatalogStream& entry = catalog_.get_streams().at(stream);
+  if (report.has_withdrawn_replaced_key) check_replaced_key(now, entry.certificate, now);
+  const auto get_facts = [](const StreamReport& each) {
+    return std::tuple(each.state, each.has_withdrawn_replaced_key, each.admitted_rate > DataRate{});
+  };
+  return get_facts(report) != get_facts(entry.make_report());
 }
 
 LeaseResult CatalogExchange::add_lease(TimePoint now, const Lease& lease) {
@@ -141,7 +181,9 @@ LeaseResult CatalogExchange::add_lease(TimePoint now, const Lease& lease) {
   const StreamCertificate& certificate = lease.announcement.certificate;
   const bool is_new_stream = !catalog_.get_streams().contains(certificate.get_stream());
   const LeaseResult catalog_result = catalog_.add_lease(now, lease);
-  if (is_new_stream && catalog_result == LeaseResult::kGranted) check_replaced_key(now, certificate, now);
+  // To a seeder that has just started, a running stream is new too, and its window may have that key's segments.
+  if (is_new_stream && is_current_ && catalog_result == LeaseResult::kGranted)
+    check_replaced_key(now, certificate, now);
   return catalog_result;
 }
 
@@ -161,10 +203,13 @@ LeaseResult CatalogExchange::check_certificate(TimePoint now, const StreamCertif
   return has_expired ? LeaseResult::kExpiredKey : LeaseResult::kGranted;
 }
 
-std::vector<std::uint32_t> CatalogExchange::list_digests(TimePoint now) const {
-  std::vector<std::uint32_t> digests;
-  for (const auto& [number, stream] : catalog_.get_streams()) digests.push_back(stream.compute_digest(now));
-  return digests;
+CatalogMessage CatalogExchange::make_summary(TimePoint now, Kind kind) const {
+  CatalogMessage summary{.kind = kind};
+  for (const auto& [number, stream] : catalog_.get_streams()) {
+    summary.digests.push_back(stream.compute_digest(now));
+    summary.reports.push_back(stream.make_report());
+  }
+  return summary;
 }
 
 std::uint64_t CatalogExchange::read_unix_ms(TimePoint now) const {

@@ -29,6 +29,8 @@ constexpr double kRelaySearchShare = 0.02;
 // Relaying may take about this share of the upload cap, averaged over kRelayBudgetDuration.
 constexpr double kRelayShare = 0.1;
 constexpr Duration kRelayBudgetDuration = 1s;
+// A publisher that has never answered is unreachable after this long, and not just distant or busy.
+constexpr Duration kFirstRelayDelay = 1s;
 constexpr Duration kRelayReportDuration = 2s;  // Outlasts a takeover.
 
 }  // namespace
@@ -67,6 +69,11 @@ void PublisherClient::set_publishers(TimePoint now, const std::vector<Endpoint>&
         routes_.end() - 1,
         {.session = HeartbeatSession(random_.draw_bits()), .publisher = publisher, .next_warning_time = now});
   }
+  update_next_timeout(now);
+}
+
+void PublisherClient::set_contacts(TimePoint now, std::span<const Contact> contacts) {
+  contacts_.assign(contacts.begin(), contacts.end());
   update_next_timeout(now);
 }
 
@@ -417,6 +424,9 @@ void PublisherClient::send_through_peers(ByteView message, bool needs_new_peer) 
   if (last_relay != Endpoint{}) send_relay(last_relay, message);
   if (!needs_new_peer) return;
   const std::vector<MemberRecord>& members = *members_.get_members();
+  // One at a time, because the catalog keeps a stream for minutes after its publishers have exited.
+  if (!contacts_.empty() && (members.empty() || position_.epoch == 0))
+    return send_relay(contacts_[random_.draw_index(contacts_.size())].endpoint, message);
   const DataRate search_rate = DataSize{std::ssize(message)} * std::ssize(members) / kFastHeartbeatInterval;
   const bool tries_all =
       members.size() <= kMaxRelayCandidateCount && search_rate < state_.upload_cap * kRelaySearchShare;
@@ -430,11 +440,12 @@ void PublisherClient::send_through_peers(ByteView message, bool needs_new_peer) 
 
 void PublisherClient::send_relay(const Endpoint& peer, ByteView message) {
   const MemberRecord* peer_record = members_.find_record(peer);
-  if (peer == member_endpoint_ || peer_record == nullptr) return;
+  const auto contact = std::ranges::find(contacts_, peer, &Contact::endpoint);
+  if (peer == member_endpoint_ || (peer_record == nullptr && contact == contacts_.end())) return;
   const MemberRecord* own_record = members_.find_member(member_endpoint_);
   const Relay relay{.seeder_record = own_record == nullptr ? std::nullopt : std::optional{*own_record},
                     .message = {message.begin(), message.end()},
-                    .recipient_tag = peer_record->pool_tag};
+                    .recipient_tag = peer_record != nullptr ? peer_record->pool_tag : contact->pool_tag};
   MessageBuffer buffer;
   output_.send_message(peer, encode_message(relay, control_key_, buffer));
 }
@@ -510,8 +521,15 @@ bool PublisherClient::is_in_use(TimePoint now, const Route& route) const {
   };
   if (is_pool_large() && std::ranges::none_of(routes_, is_silent)) return false;
   const Route* active_publisher = find_responsive_active_publisher(now);
-  return position_.epoch != 0 && (active_publisher == nullptr || active_publisher == &route) &&
-         !members_.get_members()->empty();
+  if (active_publisher != nullptr && active_publisher != &route) return false;
+  return (position_.epoch != 0 && !members_.get_members()->empty()) || needs_first_relay(now);
+}
+
+// Without an epoch or without members, nothing of the stream shows that a publisher runs, or who reaches it.
+bool PublisherClient::needs_first_relay(TimePoint now) const {
+  return !contacts_.empty() && std::ranges::any_of(routes_, [&](const Route& route) {
+    return route.publisher && route.session.get_silence(now) >= kFirstRelayDelay;
+  });
 }
 
 const PublisherClient::Route* PublisherClient::find_responsive_active_publisher(TimePoint now) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/random.h"
+#include "protocol/catalog_messages.h"
 #include "protocol/node.h"
 #include "protocol/websocket_url.h"
 #include "replicate/member_table.h"
@@ -65,6 +66,8 @@ class PublisherClient {
   void set_advertised_endpoint(const Endpoint& endpoint) { state_.advertised_endpoint = endpoint; }
   // Adds the listed publishers, and removes the others, with `keeps_responsive` only those that do not respond.
   void set_publishers(TimePoint now, const std::vector<Endpoint>& publishers, bool keeps_responsive = true);
+  // The seeders through which it sends heartbeats while it knows no member of this stream.
+  void set_contacts(TimePoint now, std::span<const Contact> contacts);
   // Each sends heartbeats at once.
   void report_state(TimePoint now);
   void report_draining(TimePoint now);
@@ -114,6 +117,7 @@ class PublisherClient {
   void send_heartbeat(TimePoint now, Route& route);
   void send_through_peers(ByteView message, bool needs_new_peer);
   void send_relay(const Endpoint& peer, ByteView message);
+  [[nodiscard]] bool needs_first_relay(TimePoint now) const;
   void update_activity(TimePoint now, PublisherActivity activity);
   void report_to_standbys(TimePoint now);
   void report_silence(TimePoint now, Route& route);
@@ -138,6 +142,7 @@ class PublisherClient {
   NodeOutput& output_;
   Random random_;
   std::vector<Route> routes_;  // The route through peers is last.
+  std::vector<Contact> contacts_;
   std::optional<WebSocketUrl> websocket_url_;
   Heartbeat state_;  // The fields that are the same on all routes.
   StreamClockBound clock_;

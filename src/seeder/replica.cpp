@@ -17,8 +17,11 @@ constexpr Duration kClockLifetime = 1s;
 constexpr Duration kRegistrationTimeout = 3s;
 // A takeover has completed by then, so that viewers cannot keep the sides of a split network from publishing.
 constexpr Duration kMinReportedEpochAge = 2s;
-// Several groups of pictures, so that the rate is known.
-constexpr Duration kNewStreamDuration = 10s;
+// A publisher may feed all seeders for this long after its start.
+constexpr Duration kFeedSettlingDuration = 10s;
+// The first commit that a replica learns of may be old. It has the clock within this time.
+constexpr Duration kCommitDatingDuration = 5s;
+constexpr Duration kMaxClockError = 1s;
 
 }  // namespace
 
@@ -72,10 +75,25 @@ ReplicaStatistics Replica::get_statistics(TimePoint now) const {
           .stream = get_stream(),
           .is_live = content_->has_open_stream,
           .commit_age = now - std::min(commit_time_, now),
-          .viewer_count = audience_.count_viewers(position_.get_target_duration()),
+          .viewer_count = audience_.count_viewers(),
           .reported_counts = reported_counts_,
           .media_rate = store_.get_window().get_media_rate(),
-          .exceeds_admitted_rate = load_.exceeds_admitted_rate()};
+          .exceeds_admitted_rate = exceeds_admitted_rate(rate_, admitted_rate_),
+          .has_caught_up = current_time_ != kDistantPast};
+}
+
+StreamReport::State Replica::get_state(TimePoint now) const {
+  if (!position_.newest_commit || position_.newest_commit->flags.is_end_of_stream) return StreamReport::State::kIdle;
+  return commit_time_ <= now - kStreamStopTimeout ? StreamReport::State::kStopped : StreamReport::State::kLive;
+}
+
+void Replica::date_newest_commit(TimePoint now) {
+  const std::optional<Commit>& commit = position_.newest_commit;
+  if (!commit || now - resume_time_ > kCommitDatingDuration) return;
+  if (const std::optional<Duration> offset = get_clock_offset(now, commit->descriptor.epoch)) {
+    const StreamTime publication_time = commit->descriptor.ingest_time + commit->ingest_duration + commit->commit_delay;
+    commit_time_ = std::min(commit_time_, TimePoint{publication_time.time_since_epoch() - *offset + kMaxClockError});
+  }
 }
 
 bool Replica::receive_datagram(TimePoint now, const Datagram& datagram) {
@@ -102,6 +120,7 @@ void Replica::process_timeouts(TimePoint now) {
   if (now >= next_update_time_) {
     next_update_time_ = now + kSeederUpdateInterval;
     store_.evict_segments(now);
+    date_newest_commit(now);
     has_changes_ = are_sources_due_ = true;
   }
   if (now >= publisher_client_.get_next_timeout() && publisher_client_.process_timeouts(now))
@@ -137,34 +156,33 @@ void Replica::set_upload_rate(DataRate upload_rate, std::size_t replica_count) {
   monitor_.set_upload_cap(upload_rate / static_cast<double>(replica_count));
 }
 
-const StreamLoad& Replica::measure_load(TimePoint now, bool has_spare_capacity) {
+StreamMeasurement Replica::measure_load(TimePoint now) {
   const SegmentWindow& window = store_.get_window();
   // The size does not depend on the durations that the publisher states.
-  load_.rate = window.compute_size() / kRetentionDuration;
-  if (load_.rate == DataRate{}) {
-    load_start_time_ = kNever;
-    return load_ = {.stream = get_stream()};
-  }
-  if (!position_.has_stream_ended()) load_.rate = std::max(load_.rate, window.get_media_rate());
-  load_start_time_ = std::min(load_start_time_, now);
-  load_.is_new = now - load_start_time_ < kNewStreamDuration;
-  const Commit* commit = window.get_newest_commit();
-  load_.is_new_to_pool = load_.is_new && commit != nullptr && commit->descriptor.position < kNewStreamDuration;
-  spare_start_time_ = load_.exceeds_admitted_rate() && has_spare_capacity ? std::min(spare_start_time_, now) : kNever;
-  if (load_.is_new || spare_start_time_ < now - kRetentionDuration)
-    load_.admitted_rate = std::max(load_.admitted_rate, load_.rate);
+  StreamMeasurement measurement{.rate = window.compute_size() / kRetentionDuration,
+                                .has_ended = position_.has_stream_ended()};
+  const bool has_media = measurement.rate > DataRate{};
+  if (has_media && !measurement.has_ended) measurement.rate = std::max(measurement.rate, window.get_media_rate());
+  if (const Commit* commit = window.get_newest_commit()) measurement.newest_segment = commit->descriptor;
+  load_start_time_ = has_media ? std::min(load_start_time_, now) : kNever;
 
   // A takeover lowers the count only briefly.
   const HeartbeatReply* reply = publisher_client_.get_active_publisher_reply(now);
-  if (reply != nullptr &&
-      (load_.is_new || reply->fed_count >= fed_count_ || now - fed_count_time_ > kRetentionDuration)) {
+  if (reply != nullptr && (load_start_time_ > now - kFeedSettlingDuration || reply->fed_count >= fed_count_ ||
+                           now - fed_count_time_ > kRetentionDuration)) {
     fed_count_ = reply->fed_count;
     fed_count_time_ = now;
   }
   const auto member_count = static_cast<double>(members_.get_members()->size());
   const bool needs_copies = fed_count_ > 0 && fed_count_ < member_count && !position_.has_stream_ended();
-  load_.copy_ratio = needs_copies ? 1 - fed_count_ / member_count : 0;
-  return load_;
+  measurement.copy_ratio = needs_copies ? 1 - fed_count_ / member_count : 0;
+  return measurement;
+}
+
+void Replica::apply_admission(TimePoint now, const StreamAdmission& admission) {
+  rate_ = admission.get_rate();
+  admitted_rate_ = admission.get_admitted_rate();
+  has_reliable_rate_ = admission.has_reliable_rate(now);
 }
 
 void Replica::measure_audience(TimePoint now, const ServerStatistics& server) {
@@ -205,7 +223,10 @@ void Replica::handle_part(TimePoint now, const PartPointer& part) {
 }
 
 void Replica::handle_commit(TimePoint now, const Commit& commit) {
-  if (commit.descriptor.segment > position_.get_newest_commit_segment()) commit_time_ = now;
+  if (commit.descriptor.segment > position_.get_newest_commit_segment()) {
+    commit_time_ = now;
+    audience_.add_commit(commit);
+  }
   position_.observe_commit(commit);
   clock_.add_commit(now, commit);
   final_commits_.add_commit(commit);
@@ -214,7 +235,7 @@ void Replica::handle_commit(TimePoint now, const Commit& commit) {
   const bool has_own_reading = publisher_client_.get_clock().get_offset(now, epoch).has_value();
   store_.add_commit(now, commit, has_own_reading ? get_clock_offset(now, epoch) : std::nullopt);
   // Viewers react to this commit, which is sooner than the next measurement.
-  if (!load_.is_new) load_.rate = std::max(load_.rate, store_.get_window().get_media_rate());
+  if (has_reliable_rate_) rate_ = std::max(rate_, store_.get_window().get_media_rate());
   has_changes_ = true;
 }
 
@@ -363,26 +384,28 @@ bool Replica::update_content(TimePoint now) {
   const HeartbeatReply* active_publisher_reply = publisher_client_.get_active_publisher_reply(now);
   const CorruptionFlags corruption_flags =
       active_publisher_reply != nullptr ? active_publisher_reply->corruption_flags : CorruptionFlags{};
+  const bool has_excess_rate = exceeds_admitted_rate(rate_, admitted_rate_);
+  const bool is_live = get_state(now) == StreamReport::State::kLive;
   if (now < clock_expiry_time_ && content_->key == key_ && content_->corruption_flags == corruption_flags &&
       content_->clock_epoch == clock_epoch && content_->window.shares_all_entries(store_.get_window()) &&
       content_->members == members_.get_members() && content_->is_accepting == is_accepting_ &&
-      content_->exceeds_admitted_rate == load_.exceeds_admitted_rate()) {
+      content_->exceeds_admitted_rate == has_excess_rate && content_->is_live == is_live) {
     return false;
   }
   clock_expiry_time_ = now + kClockLifetime;
   const Duration drift = scale_duration(kClockLifetime + kSeederUpdateInterval, StreamClockBound::kMaxDrift);
   const bool has_open_stream = position_.newest_commit && !position_.newest_commit->flags.is_end_of_stream;
-  content_ =
-      std::make_shared<const ServerContent>(ServerContent{.stream = get_stream(),
-                                                          .window = store_.get_window(),
-                                                          .members = members_.get_members(),
-                                                          .clock_epoch = clock_epoch,
-                                                          .clock_offset = offset.value_or(Duration{}) + drift,
-                                                          .is_accepting = is_accepting_,
-                                                          .corruption_flags = corruption_flags,
-                                                          .has_open_stream = has_open_stream,
-                                                          .key = key_,
-                                                          .exceeds_admitted_rate = load_.exceeds_admitted_rate()});
+  content_ = std::make_shared<const ServerContent>(ServerContent{.stream = get_stream(),
+                                                                 .window = store_.get_window(),
+                                                                 .members = members_.get_members(),
+                                                                 .clock_epoch = clock_epoch,
+                                                                 .clock_offset = offset.value_or(Duration{}) + drift,
+                                                                 .is_accepting = is_accepting_,
+                                                                 .corruption_flags = corruption_flags,
+                                                                 .has_open_stream = has_open_stream,
+                                                                 .key = key_,
+                                                                 .exceeds_admitted_rate = has_excess_rate,
+                                                                 .is_live = is_live});
   return true;
 }
 

@@ -7,7 +7,7 @@
 #include "seeder/audience_meter.h"
 #include "seeder/final_commits.h"
 #include "seeder/publisher_client.h"
-#include "seeder/stream_budget.h"
+#include "seeder/stream_admission.h"
 #include "serve/server.h"
 #include "serve/uplink_prober.h"
 
@@ -17,6 +17,9 @@ namespace braidcast {
 inline constexpr Duration kSeederUpdateInterval = 100ms;
 // A gap this long between calls means that the process was paused, and that what it knows is old.
 inline constexpr Duration kSeederPauseThreshold = 1s;
+
+// A stream that has not ended and has had no new segment for this long is no longer live.
+inline constexpr Duration kStreamStopTimeout = 10s;
 
 struct ReplicaConfig {
   SeederKey key;  // That of the stream.
@@ -43,12 +46,15 @@ struct ReplicaStatistics {
   int member_count = 0;
   int peer_count = 0;  // The seeders that it fetches from.
   StreamNumber stream = kDefaultStream;
-  bool is_live = false;     // It has started and not ended.
+  bool is_live = false;     // It has started and not ended. It may have stopped.
   Duration commit_age{};    // Since it learned of the newest segment.
   double viewer_count = 0;  // This seeder's share.
   ReportedCounts reported_counts;
   DataRate media_rate;
   bool exceeds_admitted_rate = false;
+  bool has_caught_up = false;  // At some time since the replica's start, or the last pause of the process.
+
+  [[nodiscard]] bool has_stopped() const { return is_live && commit_age >= kStreamStopTimeout; }
 };
 
 // A seeder's copy of one stream. It registers with the stream's publishers, replicates the window from them or from
@@ -82,13 +88,17 @@ class Replica : private FetchObserver {
   void begin_drain(TimePoint now);
   // The seeder can send `upload_rate`, and its replicas divide the budgets for control messages.
   void set_upload_rate(DataRate upload_rate, std::size_t replica_count);
-  // Call it periodically. A higher rate is admitted once the seeder has had `has_spare_capacity` for a whole window.
-  const StreamLoad& measure_load(TimePoint now, bool has_spare_capacity);
+  // Call it every second.
+  StreamMeasurement measure_load(TimePoint now);
+  void apply_admission(TimePoint now, const StreamAdmission& admission);
   // Call it every second. `server` covers all threads.
   void measure_audience(TimePoint now, const ServerStatistics& server);
 
   [[nodiscard]] StreamNumber get_stream() const { return content_->stream; }
   [[nodiscard]] ReplicaStatistics get_statistics(TimePoint now) const;
+  [[nodiscard]] StreamReport::State get_state(TimePoint now) const;
+  [[nodiscard]] bool has_commit() const { return position_.newest_commit.has_value(); }
+  [[nodiscard]] DataSize compute_size() const { return store_.get_window().compute_size(); }
   [[nodiscard]] const std::shared_ptr<const std::vector<MemberRecord>>& get_members() const {
     return members_.get_members();
   }
@@ -120,6 +130,7 @@ class Replica : private FetchObserver {
   void apply_saved_end(const Commit& reported_commit);
   void receive_inventory(TimePoint now, const Inventory& inventory, std::size_t size);
   void receive_records(TimePoint now, const std::optional<EpochRecord>& record, const std::optional<Commit>& commit);
+  void date_newest_commit(TimePoint now);
   [[nodiscard]] bool is_cut_off(TimePoint now) const;
   [[nodiscard]] TimePoint get_monitor_timeout() const;
   [[nodiscard]] std::optional<Duration> get_clock_offset(TimePoint now, SegmentNumber epoch) const;
@@ -145,10 +156,11 @@ class Replica : private FetchObserver {
 
   AudienceMeter audience_;
   ReportedCounts reported_counts_;
-  TimePoint commit_time_ = kNever;  // When the newest commit arrived.
-  StreamLoad load_{.stream = key_->stream};
-  TimePoint load_start_time_ = kNever;   // When it first had media.
-  TimePoint spare_start_time_ = kNever;  // Since when the seeder has had room for an excess of the rate.
+  TimePoint commit_time_ = kNever;  // When the newest commit arrived, or was published if that was long before.
+  DataRate rate_;
+  DataRate admitted_rate_;
+  bool has_reliable_rate_ = false;
+  TimePoint load_start_time_ = kNever;  // When it first had media.
   int fed_count_ = 0;
   TimePoint fed_count_time_ = kDistantPast;
   TimePoint next_update_time_ = kDistantPast;

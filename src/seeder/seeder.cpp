@@ -41,25 +41,17 @@ Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
 
 SeederStatistics Seeder::get_statistics() const {
   std::vector<ReplicaStatistics> streams;
-  for (const auto& replica : replicas_.get_replicas()) streams.push_back(replica->get_statistics(now_));
-  const auto representative = std::ranges::find_if(streams, [](const ReplicaStatistics& each) {
-    return each.stream_name.empty() || (each.is_registered && each.is_accepting && !each.is_cut_off);
-  });
-  // Between streams, a seeder that hears its peers is ready for the next one.
-  const bool is_registered = find_registered_replica(now_) != nullptr;
-  SeederStatistics statistics{representative != streams.end()
-                                  ? *representative
-                                  : ReplicaStatistics{.is_registered = is_registered,
-                                                      .is_accepting = !is_registered && revocations_.is_current() &&
-                                                                      !revocations_.is_isolated()}};
+  for (const auto& replica : replicas_.get_replicas()) streams.push_back(get_stream_statistics(*replica));
+  SeederStatistics statistics{describe_host(streams)};
   statistics.streams = std::move(streams);
   statistics.is_draining = drain_end_time_ != kNever;
   statistics.key_fingerprint = compute_key_fingerprint(config_.key.publisher_public_key);
   statistics.revoked_token_count = server_.get_host_state().denials.revoked_token_count;
   statistics.server = sum_statistics_();
   for (const auto& [number, stream] : catalog_exchange_.get_catalog().get_streams()) {
-    if (stream.local_refusal != LeaseResult::kGranted) statistics.refused_streams.push_back(stream.certificate.name);
+    if (stream.admission.is_refused()) statistics.refused_streams.push_back(stream.certificate.name);
   }
+  if (default_admission_.is_refused()) statistics.refused_streams.emplace_back();
   return statistics;
 }
 
@@ -70,9 +62,10 @@ void Seeder::set_advertised_endpoint(const Endpoint& endpoint) {
 }
 
 void Seeder::set_publishers(TimePoint now, const std::vector<Endpoint>& publishers) {
+  if (config_.publishers.empty()) return;
+  config_.publishers = publishers;
   Replica* replica = replicas_.find_replica(kDefaultStream);
   if (replica == nullptr) return;
-  config_.publishers = publishers;
   replica->get_publisher_client().set_publishers(now, publishers);
   replicas_.update_timeout(*replica);
 }
@@ -102,6 +95,9 @@ void Seeder::receive_datagram(TimePoint now, const Datagram& datagram) {
   } else if (Replica* replica = replicas_.find_replica(*stream);
              replica != nullptr && replica->receive_datagram(now, datagram)) {
     apply_changes(now, *replica);
+    if (type != MessageType::kMedia) return;
+    unchecked_size_limit_ -= DataSize{std::ssize(datagram.payload)};
+    if (unchecked_size_limit_ < DataSize{}) admit_streams(now);
   } else if (*stream == kDefaultStream) {
     receive_host_message(now, datagram);
   }
@@ -149,8 +145,8 @@ void Seeder::process_timeouts(TimePoint now) {
     next_update_time_ = now + kSeederUpdateInterval;
     revocations_.send_due_messages(now, *neighbors_, list_revocation_sources(now));
     viewer_counter_.count_viewers(now);
-    publish_host_state(now);
     update_catalog(now);
+    publish_host_state(now);
     finish_drain(now);
   }
   if (now >= prober_.get_next_timeout()) prober_.send_train(now, *neighbors_, own_endpoint_);
@@ -180,6 +176,8 @@ void Seeder::begin_shutdown(TimePoint now) {
 void Seeder::advance_time(TimePoint now) {
   BRAIDCAST_ASSERT(now >= now_);
   if (now - std::exchange(now_, now) < kSeederPauseThreshold) return;
+  contact_start_time_ = kNever;
+  catalog_exchange_.set_current(false);
   publish_host_state(now);
   if (replicas_.find_replica(kDefaultStream) == nullptr) {
     for (ContentSink* sink : sinks_) sink->remove_stream(now, kDefaultStream);
@@ -248,7 +246,8 @@ void Seeder::publish_host_state(TimePoint now) {
                         .site = config_.site,
                         .pool_tag = config_.pool_tag,
                         .neighbors = neighbors_,
-                        .replica_rate = replica_rate_};
+                        .replica_rate = replica_rate_,
+                        .has_catalog = catalog_exchange_.is_current()};
   if (state == server_.get_host_state()) return;
   for (ContentSink* sink : sinks_) sink->set_host_state(now, state);
 }

@@ -30,16 +30,17 @@ struct SeederConfig {
   std::optional<DataSize> memory_size;        // What the process may use. Unlimited if unset.
   std::optional<WebSocketUrl> websocket_url;  // At which its driver accepts viewers.
   SessionSink* session_sink = nullptr;
+  MemoryOverhead memory_overhead;  // Of its driver.
 };
 
-// The base is that of the default stream, or without one that of any stream that accepts viewers.
+// The base describes the host by one stream: one that it has yet to catch up with, or else one that it serves.
 struct SeederStatistics : ReplicaStatistics {
   bool is_draining = false;
   std::uint32_t key_fingerprint = 0;
   std::size_t revoked_token_count = 0;
   ServerStatistics server;
   std::vector<ReplicaStatistics> streams;
-  std::vector<std::string> refused_streams;  // Those of the catalog that it cannot carry.
+  std::vector<std::string> refused_streams;  // Those that it cannot carry.
 };
 
 // Hosts one Replica for each stream, and has what they share: the server with its upload cap and CPU estimate, the
@@ -89,14 +90,24 @@ class Seeder : public Node {
   void receive_access_query(TimePoint now, const Datagram& datagram);
   void receive_survey_query(TimePoint now, const Datagram& datagram);  // In seeder_survey.cpp.
   void advance_time(TimePoint now);
-  // These five are in seeder_streams.cpp.
+  // These two are in seeder_health.cpp.
+  [[nodiscard]] ReplicaStatistics get_stream_statistics(const Replica& replica) const;
+  [[nodiscard]] ReplicaStatistics describe_host(std::span<const ReplicaStatistics> streams) const;
+
+  // These are in seeder_streams.cpp.
   Replica& add_replica(const SeederKey& key, const std::vector<Endpoint>& publishers);
   // The part of the process's storage that belongs to the stream of `key`.
   FinalCommitStorage make_final_commit_storage(const SeederKey& key);
-  // Starts and stops replicas until they match the catalog.
+  void remove_replica(TimePoint now, StreamNumber stream);
+  // Does nothing unless the catalog has changed.
   void apply_catalog(TimePoint now);
   void update_catalog(TimePoint now);
-  void refuse_excess_streams(TimePoint now, const ServerStatistics& server);
+  void measure_streams(TimePoint now);
+  // Starts and stops replicas until they are those of the catalog that fit.
+  void admit_streams(TimePoint now);
+  void start_replicas(TimePoint now);
+  [[nodiscard]] std::vector<StreamLoad> list_loads(TimePoint now) const;
+  StreamAdmission& get_admission(StreamNumber stream);
 
   void update_upload_rates();
   void update_neighbors(TimePoint now);
@@ -122,6 +133,9 @@ class Seeder : public Node {
   ViewerCounter viewer_counter_{control_key_, capped_output_, config_.unix_time_offset};
   ReplicaSet replicas_;
   CatalogExchange catalog_exchange_;
+  StreamAdmission default_admission_;
+  DataSize unchecked_size_limit_;          // Of the media that it may receive before it must check its memory again.
+  TimePoint contact_start_time_ = kNever;  // Since when it hears other servers.
   std::uint64_t applied_catalog_change_count_ = 0;
   std::uint64_t started_replica_count_ = 0;
   // The members of one stream, with which it exchanges all that belongs to the pool. They outlast that stream.

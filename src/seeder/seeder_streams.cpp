@@ -10,16 +10,20 @@ namespace {
 
 constexpr std::ptrdiff_t kMaxSavedCommitCount = 1024;  // Of all streams.
 constexpr double kMaxSpareUtilization = 0.8;
+// Several comparisons of the catalog, and the registration of the replicas.
+constexpr Duration kCatalogDelay = 2s;
+constexpr DataSize kMinUncheckedSize{kPacketsPerPart * kPacketSize};
+constexpr DataSize kMaxUncheckedSize{1 << 30};
 
 }  // namespace
 
 Replica& Seeder::add_replica(const SeederKey& key, const std::vector<Endpoint>& publishers) {
-  const bool is_default = key.stream == kDefaultStream;
+  const bool is_first_default = key.stream == kDefaultStream && now_ == kDistantPast;
   // A publisher takes a replica that is started again for another process, whose sequence numbers begin anew.
   const ReplicaConfig config{
       .key = key,
-      .entropy = is_default ? config_.entropy
-                            : derive_secret(config_.entropy, fmt::format("replica {}", ++started_replica_count_)),
+      .entropy = is_first_default ? config_.entropy
+                                  : derive_secret(config_.entropy, fmt::format("replica {}", ++started_replica_count_)),
       .publishers = publishers,
       .advertised_endpoint = config_.advertised_endpoint,
       .upload_cap = config_.upload_cap,
@@ -47,6 +51,12 @@ FinalCommitStorage Seeder::make_final_commit_storage(const SeederKey& key) {
   return storage;
 }
 
+void Seeder::remove_replica(TimePoint now, StreamNumber stream) {
+  for (ContentSink* sink : sinks_) sink->remove_stream(now, stream);
+  replicas_.remove_replica(stream);
+  update_upload_rates();
+}
+
 void Seeder::apply_catalog(TimePoint now) {
   const Catalog& catalog = catalog_exchange_.get_catalog();
   if (std::exchange(applied_catalog_change_count_, catalog.get_change_count()) == catalog.get_change_count()) return;
@@ -58,44 +68,57 @@ void Seeder::apply_catalog(TimePoint now) {
     if (!key.certificate) continue;
     if (entry != catalog.get_streams().end() && (entry->second.certificate == key.certificate ||
                                                  entry->second.certificate.replaces_certificate(*key.certificate))) {
-      if (entry->second.local_refusal != LeaseResult::kGranted) ended_streams.push_back(key.stream);
       continue;
     }
     ended_streams.push_back(key.stream);
     output_.emit_event(
         LogEvent{LogEvent::Level::kInfo, fmt::format("stream {}: removed from the catalog", key.get_stream_name())});
   }
-  for (const StreamNumber stream : ended_streams) {
-    for (ContentSink* sink : sinks_) sink->remove_stream(now, stream);
-    replicas_.remove_replica(stream);
-  }
+  for (const StreamNumber stream : ended_streams) remove_replica(now, stream);
 
   for (const auto& [number, stream] : catalog.get_streams()) {
-    std::vector<Endpoint> publishers;
-    publishers.reserve(stream.publishers.size());
-    for (const auto& [endpoint, publisher] : stream.publishers) publishers.push_back(endpoint);
-    if (Replica* replica = replicas_.find_replica(number)) {
-      replica->set_certificate(stream.certificate, stream.accepts_replaced_key);
-      // A publisher whose key was withdrawn may still respond.
-      replica->get_publisher_client().set_publishers(now, publishers,
-                                                     /*keeps_responsive=*/!stream.certificate.find_replaced_key());
-      replicas_.update_timeout(*replica);
-    } else if (drain_end_time_ == kNever && stream.local_refusal == LeaseResult::kGranted) {
-      Replica& new_replica = add_replica(derive_stream_seeder_key(config_.key, stream.certificate), publishers);
-      new_replica.set_certificate(stream.certificate, stream.accepts_replaced_key);
-      new_replica.restart_catch_up(now);
-      publish_content(now, new_replica);
-    }
+    Replica* replica = replicas_.find_replica(number);
+    if (replica == nullptr) continue;
+    replica->set_certificate(stream.certificate, stream.accepts_replaced_key);
+    // A publisher whose key was withdrawn may still respond.
+    replica->get_publisher_client().set_publishers(now, stream.list_publishers(),
+                                                   /*keeps_responsive=*/!stream.certificate.find_replaced_key());
+    replicas_.update_timeout(*replica);
   }
-  update_upload_rates();
+  admit_streams(now);
+}
+
+void Seeder::start_replicas(TimePoint now) {
+  if (drain_end_time_ != kNever) return;
+  const auto start_replica = [&](Replica& replica) {
+    replica.restart_catch_up(now);
+    publish_content(now, replica);
+    update_upload_rates();
+  };
+  if (!config_.publishers.empty() && !default_admission_.is_refused() &&
+      replicas_.find_replica(kDefaultStream) == nullptr)
+    start_replica(add_replica(config_.key, config_.publishers));
+  for (const auto& [number, stream] : catalog_exchange_.get_catalog().get_streams()) {
+    if (stream.admission.is_refused() || replicas_.find_replica(number) != nullptr) continue;
+    Replica& replica = add_replica(derive_stream_seeder_key(config_.key, stream.certificate), stream.list_publishers());
+    replica.set_certificate(stream.certificate, stream.accepts_replaced_key);
+    catalog_exchange_.get_catalog().set_state(number, StreamReport::State::kIdle);
+    start_replica(replica);
+  }
 }
 
 void Seeder::update_catalog(TimePoint now) {
-  // A running stream therefore outlasts all of its publisher's bootstrap seeders.
+  Catalog& catalog = catalog_exchange_.get_catalog();
   for (const auto& replica : replicas_.get_replicas()) {
+    if (replica->get_stream() == kDefaultStream) continue;
+    // A running stream therefore outlasts all of its publisher's bootstrap seeders.
     for (const Endpoint& publisher : replica->get_publisher_client().list_responsive_publishers(now))
-      catalog_exchange_.get_catalog().renew_lease(now, replica->get_stream(), publisher);
+      catalog.renew_lease(now, replica->get_stream(), publisher);
+    const bool has_stopped = get_stream_statistics(*replica).has_stopped();
+    catalog.set_state(replica->get_stream(), has_stopped ? StreamReport::State::kStopped : replica->get_state(now));
   }
+  contact_start_time_ = revocations_.is_isolated() ? kNever : std::min(contact_start_time_, now);
+  catalog_exchange_.set_current(revocations_.is_current() && contact_start_time_ <= now - kCatalogDelay);
   const bool has_running_stream = find_registered_replica(now) != nullptr;
   catalog_exchange_.update_catalog(now, has_running_stream ? *neighbors_ : std::span<const MemberRecord>{},
                                    config_.peers);
@@ -103,34 +126,81 @@ void Seeder::update_catalog(TimePoint now) {
   // Seeders that measure at the same Unix times reach the same decisions, and count each report once.
   const std::int64_t unix_time_s = (now.time_since_epoch() + server_.get_unix_time_offset()) / 1s;
   if (std::exchange(measurement_unix_s_, unix_time_s) == unix_time_s) return;
-  const ServerStatistics server = sum_statistics_();
-  for (const auto& replica : replicas_.get_replicas()) replica->measure_audience(now, server);
-  refuse_excess_streams(now, server);
+  measure_streams(now);
+  admit_streams(now);
+  const std::vector<Contact> contacts = catalog_exchange_.list_tagged_contacts();
+  for (const auto& replica : replicas_.get_replicas()) {
+    replica->get_publisher_client().set_contacts(now, contacts);
+    replicas_.update_timeout(*replica);
+  }
 }
 
-void Seeder::refuse_excess_streams(TimePoint now, const ServerStatistics& server) {
-  Catalog& catalog = catalog_exchange_.get_catalog();
+void Seeder::measure_streams(TimePoint now) {
+  const ServerStatistics server = sum_statistics_();
   const bool has_spare_capacity = server.committed_rate < server.usable_capacity * kMaxSpareUtilization &&
                                   server.cpu_utilization < kMaxSpareUtilization;
-  std::vector<StreamLoad> loads;
   replica_rate_ = {};
   for (const auto& replica : replicas_.get_replicas()) {
-    StreamLoad& load = loads.emplace_back(replica->measure_load(now, has_spare_capacity));
-    if (load.stream != kDefaultStream) load.admission_number = catalog.get_streams().at(load.stream).admission_number;
-    if (loads.size() > 1) replica_rate_ += load.rate;
+    const StreamNumber stream = replica->get_stream();
+    const bool is_dormant = stream == kDefaultStream
+                                ? !replica->is_registered(now)
+                                : catalog_exchange_.get_catalog().get_streams().at(stream).is_dormant(now);
+    const StreamMeasurement measurement = replica->measure_load(now);
+    get_admission(stream).add_measurement(now, measurement, is_dormant, has_spare_capacity);
+    replica->apply_admission(now, get_admission(stream));
+    replica->measure_audience(now, server);
+    if (replica != replicas_.get_replicas().front()) replica_rate_ += measurement.rate;
   }
-  StreamBudget budget{config_.memory_size, neighbors_->empty() ? config_.upload_cap : DataRate{}};
+}
+
+StreamAdmission& Seeder::get_admission(StreamNumber stream) {
+  return stream == kDefaultStream ? default_admission_ : catalog_exchange_.get_catalog().get_admission(stream);
+}
+
+std::vector<StreamLoad> Seeder::list_loads(TimePoint now) const {
+  std::vector<StreamLoad> loads;
+  const auto add_load = [&](StreamNumber stream, const StreamAdmission& admission, std::uint64_t admission_number) {
+    std::optional<StreamLoad> load = admission.get_load(now);
+    if (!load) return;
+    load->stream = stream;
+    load->admission_number = admission_number;
+    if (const Replica* replica = replicas_.find_replica(stream)) load->size = replica->compute_size();
+    load->rate = std::max(load->rate, load->size / kRetentionDuration);
+    loads.push_back(*load);
+  };
+  if (!config_.publishers.empty()) add_load(kDefaultStream, default_admission_, 0);
+  for (const auto& [number, stream] : catalog_exchange_.get_catalog().get_streams())
+    add_load(number, stream.admission, stream.admission_number);
+  return loads;
+}
+
+void Seeder::admit_streams(TimePoint now) {
+  StreamBudget budget{config_.memory_size, config_.memory_overhead,
+                      neighbors_->empty() ? config_.upload_cap : DataRate{}};
   for (const MemberRecord& member : *neighbors_)
     budget.mean_upload_cap += member.upload_cap / static_cast<double>(neighbors_->size());
+  std::vector<StreamLoad> loads = list_loads(now);
   while (const std::optional<StreamRefusal> refusal = select_refused_stream(loads, budget)) {
-    catalog.refuse_stream(now, refusal->stream, refusal->reason);
+    const StreamNumber stream = refusal->stream;
+    std::erase_if(loads, [&](const StreamLoad& load) { return load.stream == stream; });
+    if (get_admission(stream).is_refused()) continue;
+    get_admission(stream).refuse_stream(now, refusal->reason);
+    if (replicas_.find_replica(stream) != nullptr) remove_replica(now, stream);
+    const std::string name =
+        stream == kDefaultStream
+            ? "the default stream"
+            : "stream " + catalog_exchange_.get_catalog().get_streams().at(stream).certificate.name;
     output_.emit_event(
         LogEvent{LogEvent::Level::kWarning,
-                 fmt::format("stream {}: refused: {}", catalog.get_streams().at(refusal->stream).certificate.name,
-                             describe_refusal(LeaseReply{.result = refusal->reason}))});
-    std::erase_if(loads, [&](const StreamLoad& load) { return load.stream == refusal->stream; });
+                 fmt::format("{}: refused: {}", name, describe_refusal(LeaseReply{.result = refusal->reason}))});
   }
-  apply_catalog(now);
+  DataSize free_size = budget.compute_max_window_size().value_or(kMaxUncheckedSize);
+  for (const StreamLoad& load : loads) {
+    if (load.is_refused) get_admission(load.stream).resume_stream(now);
+    free_size -= load.size;
+  }
+  unchecked_size_limit_ = budget.memory_size ? std::max(free_size, kMinUncheckedSize) : kMaxUncheckedSize;
+  start_replicas(now);
 }
 
 }  // namespace braidcast

@@ -41,7 +41,7 @@ void Seeder::receive_survey_query(TimePoint now, const Datagram& datagram) {
     const std::string& name = stream.stream_name;
     if (stream.stream < query->first_stream || !query->claims.covers_stream(name) || !is_valid_for_stream(name))
       continue;
-    answer.streams.push_back({{name, stream.is_live, stream.media_rate},
+    answer.streams.push_back({{name, stream.is_live && !stream.has_stopped(), stream.media_rate},
                               static_cast<std::uint64_t>(std::llround(100 * stream.viewer_count))});
   }
   truncate_streams(answer);

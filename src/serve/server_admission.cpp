@@ -110,8 +110,14 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   auto result = authenticator_.verify_hello(now, datagram, *hello, stream_key);
   const auto denial = find_denial(datagram, hello->claims);
   if (denial && std::holds_alternative<MessageKey>(result)) result = *denial;
-  if (const auto* reason = std::get_if<Refusal::Reason>(&result)) return refuse_hello(now, datagram, *hello, *reason);
-  if (hello->claims.is_in_session) authenticate_session(now, datagram.source, {hello->claims.token_id});
+  const auto* reason = std::get_if<Refusal::Reason>(&result);
+  if (reason == nullptr && hello->claims.is_in_session)
+    authenticate_session(now, datagram.source, {hello->claims.token_id});
+  // Another seeder may know better, so the client must not take this one's ignorance for the pool's answer.
+  const bool needs_catalog = reason != nullptr ? *reason == Refusal::Reason::kUnknownStream && stream != kDefaultStream
+                                               : hello->stream_list_cursor.has_value();
+  if (needs_catalog && !host_state_.has_catalog) return;
+  if (reason != nullptr) return refuse_hello(now, datagram, *hello, *reason);
   if (hello->stream_list_cursor) return send_stream_list(now, datagram, *hello, std::get<MessageKey>(result));
 
   const ServerContent& content = *streams_[streams_.find_index(stream).value()].content;

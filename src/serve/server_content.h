@@ -15,7 +15,8 @@ struct HostState {
   SiteId site = kDefaultSite;
   PoolTag pool_tag = 0;
   std::shared_ptr<const std::vector<MemberRecord>> neighbors;  // The seeders that count viewers. May be null.
-  DataRate replica_rate;  // What the thread receives for all streams but one. Only the first thread runs replicas.
+  DataRate replica_rate;    // What the thread receives for all streams but one. Only the first thread runs replicas.
+  bool has_catalog = true;  // False until it has the pool's streams and revocations, and while it hears no server.
 
   bool operator==(const HostState&) const = default;
 };
@@ -32,6 +33,7 @@ struct ServerContent {
   bool has_open_stream = false;          // As in a Welcome.
   std::shared_ptr<const SeederKey> key;  // Null for that of the server's configuration.
   bool exceeds_admitted_rate = false;    // Its viewers take no capacity that those of other streams may need.
+  bool is_live = false;                  // As in a StreamListEntry.
 
   [[nodiscard]] std::string_view get_stream_name() const { return key ? key->get_stream_name() : std::string_view{}; }
   [[nodiscard]] ClockReading read_clock(TimePoint now) const {

@@ -45,7 +45,7 @@ enum { BRAIDCAST_LIVE_DELAY_AUTO = -1 };
 
 typedef struct BraidcastStream {
   const char* name;      /* Empty for the default stream. */
-  uint32_t is_live;      /* 1 if it has started and not ended, otherwise 0. */
+  uint32_t is_live;      /* 1 if it has not ended and has had a segment within 10 s, otherwise 0. */
   uint32_t bitrate_kbps; /* Of its media. */
 } BraidcastStream;
 

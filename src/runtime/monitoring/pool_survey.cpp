@@ -96,7 +96,12 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   const SurveyedSeeder& previous = entry->second.seeder;
   const DataRate available_rate =
       std::min(welcome->available_rate, previous.is_live ? previous.available_rate : welcome->upload_cap);
-  entry->second.seeder = {datagram.source, true, welcome->upload_cap, available_rate, welcome->load, newest_segment};
+  // A default stream that does not run offers no rate, and says nothing about the named streams of that seeder.
+  entry->second.lacks_stream =
+      handshake_key_.stream == kDefaultStream && newest_segment == 0 && welcome->available_rate == DataRate{};
+  entry->second.is_described_by_answer &= entry->second.lacks_stream;
+  if (!entry->second.is_described_by_answer)
+    entry->second.seeder = {datagram.source, true, welcome->upload_cap, available_rate, welcome->load, newest_segment};
   entry->second.seeder.media_rate = welcome->media_rate.value_or(DataRate{});
   entry->second.process_id = welcome->process_id;
   entry->second.unanswered_count = 0;
@@ -126,6 +131,7 @@ void PoolSurvey::receive_answer(Entry& entry, const SurveyAnswer& answer) {
     entry.next_stream = answer.next_stream > answer.first_stream ? std::optional(answer.next_stream) : std::nullopt;
   }
   if (!entry.lacks_stream) return;
+  entry.is_described_by_answer = true;
   entry.seeder = {entry.seeder.endpoint, true, answer.upload_cap, answer.available_rate, answer.load};
   entry.process_id = answer.process_id;
   entry.unanswered_count = 0;

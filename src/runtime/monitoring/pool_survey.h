@@ -53,7 +53,8 @@ class PoolSurvey : public Node {
     bool is_member = false;
     ProcessId process_id = 0;
     int unanswered_count = 0;
-    bool lacks_stream = false;  // It has refused the Hello, so its SurveyAnswers describe it.
+    bool lacks_stream = false;  // It has refused the Hello or has no segment, so its SurveyAnswers describe it.
+    bool is_described_by_answer = false;
     std::optional<StreamNumber> next_stream = kDefaultStream;  // Unset once `streams` is complete.
     std::vector<SurveyedStream> streams;
   };

@@ -82,7 +82,7 @@ void add_stream_metrics(const SeederStatistics& statistics, MonitorSnapshot& sna
   add_series("seeder_stream_live", &ReplicaStatistics::is_live, "1 if the stream has started and not ended");
   add_series(
       "seeder_stream_segment_age_seconds", [](const auto& stream) { return to_seconds(stream.commit_age); },
-      "Time since it learned of the newest segment");
+      "Time since the newest segment, or 0 if it knows of none");
   add_series(
       "seeder_stream_bytes_per_second", [](const auto& stream) { return stream.media_rate.bytes_per_second; },
       "The stream's rate");
@@ -98,8 +98,10 @@ void add_stream_metrics(const SeederStatistics& statistics, MonitorSnapshot& sna
   constexpr const char* kRefusalHelp = "1 if it lacks the memory or the bandwidth for the stream";
   add_series(
       "seeder_stream_refused", [](const auto&) { return 0; }, kRefusalHelp);
-  for (const std::string& name : statistics.refused_streams)
-    snapshot.add_metric("seeder_stream_refused", 1, kRefusalHelp).labels = {{"stream_name", name}};
+  for (const std::string& name : statistics.refused_streams) {
+    Metric& metric = snapshot.add_metric("seeder_stream_refused", 1, kRefusalHelp);
+    if (!name.empty()) metric.labels = {{"stream_name", name}};
+  }
 }
 
 std::string describe_problem(const PublisherStatistics& statistics) {
@@ -117,6 +119,7 @@ std::string describe_problem(const SeederStatistics& statistics) {
   if (statistics.is_cut_off && statistics.epoch != 0)
     return "no active publisher answers, and no peer has new segments";
   if (statistics.is_accepting && !statistics.is_cut_off) return "";
+  if (statistics.streams.empty() && !statistics.refused_streams.empty()) return "no stream fits its memory or the caps";
   return statistics.is_registered ? "catching up" : "not registered with a publisher";
 }
 

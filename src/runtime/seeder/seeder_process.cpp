@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "runtime/logging/log.h"
 #include "runtime/monitoring/role_metrics.h"
+#include "runtime/seeder/memory_limit.h"
 #include "runtime/seeder/serving_threads.h"
 
 namespace braidcast {
@@ -63,8 +64,10 @@ bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count, c
   if (websocket) config.websocket_url = websocket->url;
   std::optional<SessionLog> session_log;
   if (!role.session_log.path.empty()) config.session_sink = &session_log.emplace(role.session_log);
-  Seeder seeder(config, host.get_node_output());
   const int used_thread_count = limit_serving_thread_count(thread_count, config.upload_cap);
+  config.memory_overhead =
+      estimate_memory_overhead(used_thread_count, host_config.socket.zero_copy_mode != ZeroCopyMode::kOff);
+  Seeder seeder(config, host.get_node_output());
   if (used_thread_count < thread_count) {
     log_info("using {} of --threads {}, because --upload-cap-mbps {} is too small to divide further", used_thread_count,
              thread_count, config.upload_cap.to_mbps());

@@ -62,6 +62,14 @@ class KeyReplacementTest : public testing::TestWithParam<int>, protected Revocat
     EXPECT_EQ(viewer.skipped_count, 0) << viewer.log;
     EXPECT_THAT(viewer.log, testing::Not(HasSubstr("corrupt")));
   }
+  bool accepts_epoch(const StreamKey& key) {
+    EpochRecord record{.epoch = first_seeder_->get_statistics().streams.at(0).epoch + 1000};
+    sign_record(record, derive_signer(key));
+    MessageBuffer buffer;
+    const ByteView notice = encode_message(Notice{record}, derive_control_key(derive_seeder_key(key)), buffer);
+    first_seeder_->receive_datagram(get_time(), {make_endpoint(kPublisherPort + 1), notice});
+    return first_seeder_->get_statistics().streams.at(0).epoch == record.epoch;
+  }
 
   Seeder* first_seeder_;
   std::vector<StreamKey> keys_;
@@ -109,19 +117,46 @@ TEST_P(KeyReplacementTest, RevokingTheActiveKeyMovesTheStreamToItsReplacement) {
 }
 
 TEST_P(KeyReplacementTest, WithdrawnKeySignsNothingThatASeederAccepts) {
-  const auto accepts_epoch = [&](const StreamKey& key) {
-    EpochRecord record{.epoch = first_seeder_->get_statistics().streams.at(0).epoch + 1000};
-    sign_record(record, derive_signer(key));
-    MessageBuffer buffer;
-    const ByteView notice = encode_message(Notice{record}, derive_control_key(derive_seeder_key(key)), buffer);
-    first_seeder_->receive_datagram(get_time(), {make_endpoint(kPublisherPort + 1), notice});
-    return first_seeder_->get_statistics().streams.at(0).epoch == record.epoch;
-  };
   start_replacement();
   revoke_key(0);
   advance_time(37s);
   EXPECT_FALSE(accepts_epoch(keys_[0]));
   EXPECT_TRUE(accepts_epoch(keys_[1]));
+}
+
+TEST_P(KeyReplacementTest, RestartedSeederAcceptsARevokedKeyForAsLongAsItsPeers) {
+  start_replacement();
+  kill_node(kPublisherPort);
+  advance_time(2s);
+  revoke_key(0);
+  advance_time(2s);
+  const auto restart_seeder = [&] {
+    first_seeder_ = &start_seeder(1, {.revocation_storage = this, .peers = make_endpoints({1, 2})});
+    advance_time(5s);
+  };
+  restart_seeder();
+  EXPECT_GE(first_seeder_->get_statistics().streams.at(0).stored_segment_count, 29);
+  advance_time(30s);
+  restart_seeder();
+  EXPECT_FALSE(accepts_epoch(keys_[0]));
+}
+
+TEST_P(KeyReplacementTest, PublisherLearnsOfTheReplacementWithoutItsBootstrapSeeders) {
+  start_seeder(40, {.peers = make_endpoints({1, 2})});
+  start_publisher(kPublisherPort, 'a', {.key = keys_[0], .seeders = make_endpoints({40})});
+  advance_time(5s);
+  kill_node(40);
+  start_replacement();
+  for (int port = 1; port <= GetParam(); ++port) block_link(kPublisherPort, port);
+  advance_time(3s);
+  for (int port = 1; port <= GetParam(); ++port) unblock_link(kPublisherPort, port);
+  advance_time(6s);
+  EXPECT_GT(get_observations(kPublisherPort + 1).published_count, 0);
+  kill_node(kPublisherPort + 1);
+  advance_time(8s);
+  const std::size_t played_count = get_observations(kViewerPort).played_labels.size();
+  advance_time(5s);
+  EXPECT_EQ(get_observations(kViewerPort).played_labels.size(), played_count + 5);
 }
 
 INSTANTIATE_TEST_SUITE_P(PoolSizes, KeyReplacementTest, testing::Values(4, 12));

@@ -91,9 +91,10 @@ void NodeNetwork::ingest_chunk(Host& host) {
                              timestamp);
     if (host.is_input_ending) host.label = 0;
   }
-  if (host.label == 0) return;
+  if (host.segment_size == 0) host.chunk_count = 0;
+  if (host.label == 0 || host.segment_size == 0) return;
   // The time makes each chunk unique, and the feeds with one label identical.
-  std::string chunk(segment_size_ / kChunksPerSegment, host.label);
+  std::string chunk(host.segment_size.value_or(segment_size_) / kChunksPerSegment, host.label);
   std::ranges::copy(std::to_string(now_.time_since_epoch().count()), chunk.begin() + 1);
   publisher.append_media(now_, now_, view_bytes(chunk));
 }

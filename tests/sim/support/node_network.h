@@ -44,6 +44,8 @@ class NodeNetwork {
   TcpLinkModel& start_websocket_viewer(int port, const std::vector<int>& seeder_ports, const TcpLinkProfile& link,
                                        std::uint64_t random_seed);
   void set_segment_size(std::size_t size) { segment_size_ = size; }
+  // For one publisher. A size of 0 pauses its encoder. Call it at a whole second.
+  void set_segment_size(int port, std::size_t size) { hosts_.at(port).segment_size = size; }
   // In segments.
   void set_keyframe_interval(int segment_count) { keyframe_interval_ = segment_count; }
   void kill_node(int port) { hosts_.at(port).node.reset(); }
@@ -69,6 +71,7 @@ class NodeNetwork {
     char label = 0;  // 0 without input.
     bool is_input_ending = false;
     int chunk_count = 0;
+    std::optional<std::size_t> segment_size;
     std::optional<TcpLinkModel> tcp_link;
     std::unique_ptr<Node> node;
   };

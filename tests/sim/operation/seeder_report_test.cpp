@@ -1,0 +1,109 @@
+// What a seeder with named streams knows and reports while it starts, is cut off, or has a stream that stopped.
+#include "sim/support/named_pool_fixture.h"
+
+namespace braidcast {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::MatchesRegex;
+
+class SeederReportTest : public NamedPoolFixture {
+ protected:
+  SeederReportTest() { start_pool(); }
+
+  std::vector<StreamListEntry> list_streams(const std::vector<int>& seeder_ports) {
+    start_viewer(kViewerPort + 9, seeder_ports, make_token("league/none")).request_stream_list(get_time());
+    advance_time(4s);
+    return get_observations(kViewerPort + 9).stream_lists.at(0).streams;
+  }
+  static auto match_live_flag(bool is_live) { return Field(&StreamListEntry::is_live, is_live); }
+};
+
+TEST_F(SeederReportTest, NewStreamStartsThroughRelays) {
+  advance_time(3s);
+  for (int port = 3; port <= kSeederCount; ++port) block_link(kPublisherPort, port);
+  publish_stream(0);
+  start_viewer(kViewerPort, {1, 2}, make_token("league/0"));
+  advance_time(15s);
+  EXPECT_THAT(get_observations(kViewerPort).played_labels, MatchesRegex("a{7,}"));
+}
+
+TEST_F(SeederReportTest, SeederThatNeverReachesThePublisherFetchesFromItsPeers) {
+  publish_stream(0);
+  advance_time(12s);
+  block_link(kPublisherPort, 7);
+  restart_seeder(7);
+  for (int step = 0; step < 60; ++step) {
+    advance_time(100ms);
+    const SeederStatistics statistics = get_statistics(7);
+    if (statistics.is_accepting) ASSERT_GT(statistics.streams.at(0).stored_segment_count, 0);
+  }
+  EXPECT_TRUE(get_statistics(7).is_accepting);
+}
+
+TEST_F(SeederReportTest, SeederThatRefusesTheOnlyStreamDoesNotAcceptViewers) {
+  publish_stream(0);
+  advance_time(5s);
+  restart_seeder(7, {.memory_size = DataSize{100'000}});
+  advance_time(6s);
+  EXPECT_THAT(get_statistics(7).streams, IsEmpty());
+  EXPECT_FALSE(get_statistics(7).is_accepting);
+}
+
+TEST_F(SeederReportTest, IdleDefaultStreamDoesNotMakeASeederUnhealthy) {
+  start_pool({.publishers = {make_endpoint(99)}});
+  advance_time(4s);
+  EXPECT_TRUE(get_statistics(3).is_accepting);
+  publish_stream(0);
+  advance_time(5s);
+  EXPECT_TRUE(get_statistics(3).is_accepting);
+  EXPECT_FALSE(get_statistics(3).is_cut_off);
+}
+
+TEST_F(SeederReportTest, SeederListsNoStreamsUntilItHasCaughtUp) {
+  publish_stream(0);
+  advance_time(5s);
+  restart_seeder(3);
+  EXPECT_THAT(list_streams({3}), ElementsAre(match_live_flag(true)));
+  set_isolated(3, true);
+  block_link(3, kPublisherPort);
+  advance_time(12s);
+  EXPECT_THAT(list_streams({3, 4}), ElementsAre(match_live_flag(true)));
+  restart_seeder(3);
+  advance_time(3s);
+  EXPECT_THAT(list_streams({3, 4}), ElementsAre(match_live_flag(true)));
+}
+
+TEST_F(SeederReportTest, StoppedStreamIsNotListedAsLiveAndStaysStoppedAcrossRestarts) {
+  publish_stream(0);
+  advance_time(5s);
+  kill_node(kPublisherPort);
+  advance_time(11s);
+  EXPECT_THAT(list_streams({3}), ElementsAre(StreamListEntry{.name = "league/0"}));
+  // The first restarts find the window, and the later ones no commit.
+  for (int index = 0; index < 2 * kSeederCount; ++index) {
+    const int port = 1 + index % kSeederCount;
+    restart_seeder(port);
+    advance_time(3s);
+    EXPECT_TRUE(get_statistics(port).streams.at(0).has_stopped()) << index;
+  }
+  publish_stream(0);
+  advance_time(4s);
+  EXPECT_THAT(list_streams({3}), ElementsAre(match_live_flag(true)));
+}
+
+TEST_F(SeederReportTest, CatalogDoesNotFollowAConfiguredPeerIntoAnotherPool) {
+  publish_stream(0, {3});
+  start_seeder(50, {.peers = make_endpoints({50})});
+  advance_time(3s);
+  seeders_[1] = &start_seeder(1, {.peers = make_endpoints({50})});
+  publish_stream(1, {50});
+  advance_time(10s);
+  EXPECT_THAT(get_statistics(1).streams, ElementsAre(Field(&ReplicaStatistics::stream_name, "league/1")));
+  EXPECT_THAT(get_statistics(3).streams, ElementsAre(Field(&ReplicaStatistics::stream_name, "league/0")));
+}
+
+}  // namespace
+}  // namespace braidcast
