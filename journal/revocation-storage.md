@@ -16,7 +16,8 @@ format: an append-only file that lost its end has the bytes of one whose last wr
 | SQLite with a rollback journal, opened for each pass | Chosen. At rest it is one file, and a restored backup is simply the file of the next pass. |
 
 The cost of the choice is the lock: a process that is paused within a commit stops the confirmations and the starts of others
-that share its directory. That costs time and no answer, and packaged services share no directory.
+that share its directory. That costs time and no answer, and packaged services share no directory. Version 0.4.1 [removed that cost](bugs/revocation-lock-of-paused-process.md),
+and [checks the whole file](bugs/revocation-confirmed-into-damaged-file.md) before each confirmation.
 
 SQLite alone does not refuse every truncation. It takes an empty file for a new database, and reads the missing end of the last
 page as zeros. So the file is created under another name and renamed with its schema, and every transaction first compares

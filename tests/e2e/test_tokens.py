@@ -53,9 +53,9 @@ def test_issuer_key_issues_many_tokens_and_permits_nothing_else(deployment):
 
 
 def test_revoke_fails_unless_two_servers_have_saved_the_revocation(deployment, tmp_path):
+    (tmp_path / "state").symlink_to("missing")  # The seeder cannot create its directory.
     seeder = deployment.start_seeder("--state-directory", tmp_path / "state")
     seeder.wait_for_log("listening")
-    (tmp_path / "state").write_text("a file in place of the directory")
     result = revoke_tokens(deployment, seeder.address, "0123456789abcde")
     assert result.returncode == 2 and "TOKEN 1 is neither an ID" in result.stderr
     for address, cause in (allocate_address(), "no seeder answered"), (seeder.address, "none saved"):

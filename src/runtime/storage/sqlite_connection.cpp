@@ -7,14 +7,15 @@
 namespace braidcast {
 namespace {
 
-constexpr int kLockTimeoutMs = 2000;
-
 void check_result(sqlite3* connection, int result) {
   if (result == SQLITE_OK) return;
   const std::string message =
       result == sqlite3_errcode(connection) ? sqlite3_errmsg(connection) : sqlite3_errstr(result);
   if (result == SQLITE_BUSY) throw SqliteError(SqliteError::Kind::kLocked, message);
-  if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB) throw SqliteError(SqliteError::Kind::kDamaged, message);
+  if (result == SQLITE_FULL) throw SqliteError(SqliteError::Kind::kFull, message);
+  // The statements are constants, so SQLITE_ERROR means that the file lacks their table or has an unknown format.
+  if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB || result == SQLITE_ERROR)
+    throw SqliteError(SqliteError::Kind::kDamaged, message);
   const int system_error = result == SQLITE_IOERR || result == SQLITE_CANTOPEN ? sqlite3_system_errno(connection) : 0;
   throw SqliteError(SqliteError::Kind::kOther,
                     system_error == 0 ? message : message + ": " + format_errno(system_error));
@@ -30,7 +31,7 @@ void SqliteStatement::bind_integer(int index, std::int64_t value) {
 
 void SqliteStatement::bind_blob(int index, ByteView bytes) {
   check_result(sqlite3_db_handle(statement_.get()),
-               sqlite3_bind_blob64(statement_.get(), index, bytes.data(), bytes.size(), SQLITE_STATIC));
+               sqlite3_bind_blob64(statement_.get(), index, bytes.data(), bytes.size(), SQLITE_TRANSIENT));
 }
 
 bool SqliteStatement::fetch_row() {
@@ -47,13 +48,14 @@ ByteView SqliteStatement::get_blob(int column) const {
   return {data, static_cast<std::size_t>(sqlite3_column_bytes(statement_.get(), column))};
 }
 
-SqliteConnection::SqliteConnection(const std::filesystem::path& path, Mode mode) : connection_(nullptr, sqlite3_close) {
+SqliteConnection::SqliteConnection(const std::filesystem::path& path, Mode mode, Duration lock_timeout)
+    : connection_(nullptr, sqlite3_close) {
   sqlite3* connection = nullptr;
   const int flags = SQLITE_OPEN_READWRITE | (mode == Mode::kCreate ? SQLITE_OPEN_CREATE : 0);
   const int result = sqlite3_open_v2(path.c_str(), &connection, flags, nullptr);
   connection_.reset(connection);
   check_result(connection, result);
-  check_result(connection, sqlite3_busy_timeout(connection, kLockTimeoutMs));
+  check_result(connection, sqlite3_busy_timeout(connection, static_cast<int>(lock_timeout / 1ms)));
   execute_script("PRAGMA synchronous = EXTRA");  // FULL does not sync the journal's deletion, which is the commit.
 }
 

@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "common/bytes.h"
+#include "common/time.h"
 
 struct sqlite3;
 struct sqlite3_file;
@@ -15,7 +16,7 @@ namespace braidcast {
 
 class SqliteError : public std::runtime_error {
  public:
-  enum class Kind : std::uint8_t { kLocked, kDamaged, kOther };
+  enum class Kind : std::uint8_t { kLocked, kDamaged, kIncompatible, kFull, kOther };
 
   SqliteError(Kind kind, const std::string& message) : std::runtime_error(message), kind_(kind) {}
 
@@ -27,7 +28,7 @@ class SqliteError : public std::runtime_error {
 
 class SqliteStatement {
  public:
-  // Parameters count from 1, and columns from 0. `bytes` must stay valid until the statement has run.
+  // Parameters count from 1, and columns from 0.
   void bind_integer(int index, std::int64_t value);
   void bind_blob(int index, ByteView bytes);
   // Returns false after the last row, and the statement can then run again.
@@ -47,8 +48,8 @@ class SqliteConnection {
  public:
   enum class Mode : std::uint8_t { kOpenExisting, kCreate };
 
-  // Commits survive a power loss. A statement waits up to 2 s for the lock of another connection.
-  SqliteConnection(const std::filesystem::path& path, Mode mode);
+  // Commits survive a power loss. A statement waits up to `lock_timeout` for the lock of another connection.
+  SqliteConnection(const std::filesystem::path& path, Mode mode, Duration lock_timeout = {});
 
   void execute_script(const std::string& sql);
   SqliteStatement prepare_statement(const char* sql);

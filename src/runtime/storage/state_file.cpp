@@ -4,9 +4,16 @@
 
 #include "common/error.h"
 #include "runtime/logging/log.h"
+#include "runtime/storage/directory_lock.h"
 #include "runtime/storage/directory_sync.h"
+#include "runtime/storage/temporary_file.h"
 
 namespace braidcast {
+namespace {
+
+constexpr Duration kRetryInterval = 1s;
+
+}  // namespace
 
 StateFile::StateFile(const std::filesystem::path& directory, const PublicKey& publisher_public_key, std::string name,
                      std::function<bool(const std::string&)> should_replace)
@@ -25,10 +32,11 @@ void StateFile::run_thread(const std::stop_token& stop) {
   bool has_failed = false;
   std::unique_lock lock(mutex_);
   while (change_.wait(lock, stop, [&] { return unsaved_text_.has_value(); })) {
-    const std::string text = std::exchange(unsaved_text_, std::nullopt).value();
+    std::string text = std::exchange(unsaved_text_, std::nullopt).value();
+    const bool is_last_attempt = stop.stop_requested();
     lock.unlock();
     try {
-      if (!should_replace_ || should_replace_(text)) write_text(text);
+      write_text(text);
       has_failed = false;
     } catch (const std::exception& error) {
       if (!std::exchange(has_failed, true)) {
@@ -37,17 +45,23 @@ void StateFile::run_thread(const std::stop_token& stop) {
       }
     }
     lock.lock();
+    if (!has_failed || is_last_attempt) continue;
+    if (!change_.wait_for(lock, stop, kRetryInterval, [&] { return unsaved_text_.has_value(); }))
+      unsaved_text_ = std::move(text);
   }
 }
 
 void StateFile::write_text(const std::string& text) const {
   create_directories(path_.parent_path());
-  const std::string temporary_path = fmt::format("{}.{}", path_.string(), getpid());
-  const FileDescriptor file(
-      check_system_call(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644), "open"));
+  const TemporaryFile temporary_file(path_);
+  const FileDescriptor file(check_system_call(
+      open(temporary_file.get_path().c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644), "open"));
   check_system_call(dprintf(file.get(), "%s\n", text.c_str()), "write");
   check_system_call(fsync(file.get()), "fsync");
-  std::filesystem::rename(temporary_path, path_);
+  {
+    const FileDescriptor lock = should_replace_ ? lock_directory(path_.parent_path()) : FileDescriptor();
+    if (!should_replace_ || should_replace_(text)) std::filesystem::rename(temporary_file.get_path(), path_);
+  }
   sync_parent_directories(path_);
 }
 

@@ -12,10 +12,11 @@
 namespace braidcast {
 
 // The file NAME-FINGERPRINT.txt in a state directory, which its own thread replaces atomically and durably. A failure
-// is only a warning, because the running stream does not depend on it. The destructor completes the last write.
+// is retried, and only a warning, because the running stream does not depend on it. The destructor completes the last
+// write.
 class StateFile {
  public:
-  // `should_replace` is optional. The thread calls it before it writes a text.
+  // `should_replace` is optional. The thread calls it before it replaces the file, under a lock of the directory.
   StateFile(const std::filesystem::path& directory, const PublicKey& publisher_public_key, std::string name,
             std::function<bool(const std::string&)> should_replace = {});
 

@@ -1,8 +1,6 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <future>
-
 #include "revocation_directory.h"
 #include "runtime/storage/sqlite_connection.h"
 
@@ -66,9 +64,10 @@ class RevocationDatabaseTest : public RevocationDirectoryTest {
   std::filesystem::path path_ = get_path("db");
 };
 
-TEST_F(RevocationDatabaseTest, CreatesNoFileWithoutARevocation) {
+TEST_F(RevocationDatabaseTest, CreatesALoadableFileAtItsStart) {
   EXPECT_TRUE(load_token_ids().empty());
-  EXPECT_FALSE(exists(directory_));
+  EXPECT_TRUE(exists(path_));
+  EXPECT_TRUE(load_token_ids().empty());
 }
 
 TEST_F(RevocationDatabaseTest, LoadsWholeRevocationsOnce) {
@@ -217,15 +216,80 @@ TEST_F(RevocationDatabaseTest, RefusesALaterSchemaVersion) {
               testing::ThrowsMessage<UserError>(testing::HasSubstr("schema version is 2")));
 }
 
-TEST_F(RevocationDatabaseTest, WaitsAtItsStartForTheLockOfAPausedServer) {
-  save_revocations({make_revocation(1)});
-  SqliteConnection paused_server(path_, SqliteConnection::Mode::kOpenExisting);
-  paused_server.execute_script("BEGIN EXCLUSIVE");
-  auto token_ids = std::async(std::launch::async, [this] { return load_token_ids(); });
-  EXPECT_EQ(token_ids.wait_for(2500ms), std::future_status::timeout);
-  paused_server.execute_script("COMMIT");
-  EXPECT_THAT(token_ids.get(), ElementsAre(1));
+TEST_F(RevocationDatabaseTest, ConfirmsOnlyIntoAFileThatItCanLoad) {
+  const std::string content = save_long_revocations();
+  constexpr std::size_t kPageSize = 4096;
+  Random random(1);
+  int refusal_count = 0;
+  for (std::size_t attempt = 0; attempt < 60; ++attempt) {
+    write_file(path_, content);
+    RevocationStore store(path_, key_);
+    store.load_files();
+    store.save_revocations();
+    // Each page in turn is zeroed, and then single bytes change.
+    const bool zeroes_page = attempt < content.size() / kPageSize;
+    const std::size_t offset = zeroes_page ? attempt * kPageSize : random.draw_index(content.size());
+    const std::size_t size = zeroes_page ? kPageSize : 1;
+    const auto damage_file = [&] {
+      std::fstream(path_).seekp(static_cast<std::streamoff>(offset))
+          << std::string(size, zeroes_page ? '\0' : static_cast<char>(~content[offset]));
+    };
+    // Half of the faults coincide with the server's own write, so the file's version does not show them.
+    if (attempt % 2 == 0) damage_file();
+    handle_sync = [&, is_due = attempt % 2 == 1]() mutable {
+      if (!exists(get_path("db-journal")) && std::exchange(is_due, false)) damage_file();
+      return true;
+    };
+    store.add_revocation(std::make_shared<Revocation>(make_revocation(9000)));
+    try {
+      store.save_revocations();
+      EXPECT_EQ(load_token_ids().size(), kLongTokenCount + 1) << size << " bytes at " << offset;
+    } catch (const SqliteError&) {
+      ++refusal_count;
+    }
+    handle_sync = nullptr;
+  }
+  EXPECT_GT(refusal_count, 15);
 }
+
+TEST_F(RevocationDatabaseTest, CallsAFileWithoutItsTableDamaged) {
+  save_revocations({make_revocation(1)});
+  SqliteConnection(path_, SqliteConnection::Mode::kOpenExisting).execute_script("DROP TABLE revocations");
+  EXPECT_THAT([&] { std::ignore = load_token_ids(); },
+              testing::ThrowsMessage<UserError>(testing::HasSubstr("damaged")));
+}
+
+class PausedServerTest : public RevocationDatabaseTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(PausedServerTest, BlocksNeitherTheStartNorTheConfirmationsOfOthers) {
+  save_long_revocations();
+  std::optional<SqliteConnection> paused_server(std::in_place, path_, SqliteConnection::Mode::kOpenExisting);
+  paused_server->execute_script(GetParam());
+  RevocationStore store(path_, key_);
+  EXPECT_EQ(store.load_files().size(), kLongTokenCount / Revocation::kMaxTokenCount);
+  for (const std::uint64_t token_id : {9000, 9001}) {
+    store.add_revocation(std::make_shared<Revocation>(make_revocation(token_id)));
+    store.save_revocations();
+  }
+  EXPECT_EQ(RevocationStore(path_, key_).load_files().size(), kLongTokenCount / Revocation::kMaxTokenCount + 2);
+
+  // Any later server moves them to the main file.
+  paused_server.reset();
+  EXPECT_EQ(load_token_ids().size(), kLongTokenCount + 2);
+  EXPECT_THAT(std::vector(std::filesystem::directory_iterator(directory_), {}), testing::SizeIs(1));
+  EXPECT_EQ(load_token_ids().size(), kLongTokenCount + 2);
+}
+
+std::string get_lock_name(const testing::TestParamInfo<const char*>& parameter) {
+  return std::array{"Shared", "Reserved", "Exclusive"}.at(parameter.index);
+}
+
+// The small cache makes the last one write uncommitted pages to the file.
+INSTANTIATE_TEST_SUITE_P(
+    Locks, PausedServerTest,
+    testing::Values("BEGIN; SELECT count(*) FROM revocations", "BEGIN IMMEDIATE",
+                    "PRAGMA cache_size = 1; BEGIN; UPDATE revocations SET record = zeroblob(99999)"),
+    get_lock_name);
 
 }  // namespace
 }  // namespace braidcast
