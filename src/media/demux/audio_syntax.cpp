@@ -12,18 +12,21 @@ namespace braidcast {
 namespace {
 
 constexpr std::uint32_t kAacSampleCount = 1024;
+constexpr std::uint32_t kMainType = 1;
+constexpr std::uint32_t kLowComplexityType = 2;
 
 Bytes copy_bytes(ByteView data) { return {data.begin(), data.end()}; }
 
 // ISO/IEC 14496-3, Section 1.6.2.1. A decoder finds spectral band replication by itself. Browsers refuse a
-// `channel_configuration` of 0, which refers to a program config element.
+// `channel_configuration` of 0, which refers to a program config element. They also refuse the codec string of
+// AAC Main, although their decoders may have it.
 TrackFormat make_aac_format(std::uint32_t object_type, std::uint32_t rate_index, std::uint32_t channel_configuration) {
   constexpr std::array<std::uint32_t, 16> kRates{96000, 88200, 64000, 48000, 44100, 32000, 24000,
                                                  22050, 16000, 12000, 11025, 8000,  7350};
   if (channel_configuration == 0 || channel_configuration > 7 || kRates.at(rate_index) == 0) return {};
   BitWriter configuration;
   configuration.write_bits(5, object_type).write_bits(4, rate_index).write_bits(4, channel_configuration);
-  return {.codec = "mp4a.40." + std::to_string(object_type),
+  return {.codec = "mp4a.40.2",
           .configuration = configuration.take_bytes(),
           .sample_rate = kRates.at(rate_index),
           .channel_count = channel_configuration == 7 ? 8 : channel_configuration};
@@ -39,12 +42,32 @@ std::size_t read_adts_size(ByteView data) {
   return data[0] == 0xFF && (data[1] & 0xF6) == 0xF0 && size > get_adts_header_size(data) ? size : 0;
 }
 
+// Reads predictor_data_present of the first element of a raw_data_block (Section 6.3). Only AAC Main has prediction.
+bool uses_prediction(ByteView block) {
+  constexpr std::uint32_t kChannelPairId = 1;
+  constexpr std::uint32_t kEightShortSequence = 2;
+  BitReader bits(block);
+  const std::uint32_t element_id = bits.read_bits(3);
+  if (element_id > kChannelPairId) return false;
+  bits.read_bits(4);
+  const bool has_common_window = element_id == kChannelPairId && bits.read_bits(1) != 0;
+  bits.read_bits(has_common_window ? 1 : 8 + 1);  // global_gain, and a reserved bit.
+  if (bits.read_bits(2) == kEightShortSequence) return false;
+  bits.read_bits(1 + 6);
+  return bits.read_bits(1) != 0;
+}
+
 std::optional<AudioUnit> read_adts_unit(ByteView unit, TrackFormat& format) {
   const std::uint8_t* header = unit.data();
-  format = make_aac_format(adts_get_profile(header) + 1, adts_get_sampling_freq(header), adts_get_channels(header));
+  const ByteView block = unit.subspan(get_adts_header_size(unit));
+  // Some muxers give AAC-LC another profile, and many decoders have only AAC-LC. So Main counts once a frame needs it.
+  const bool was_main = !format.configuration.empty() && format.configuration[0] >> 3 == kMainType;
+  const bool is_main = adts_get_profile(header) + 1U == kMainType && (was_main || uses_prediction(block));
+  format = make_aac_format(is_main ? kMainType : kLowComplexityType, adts_get_sampling_freq(header),
+                           adts_get_channels(header));
   // Only a decoder could separate several raw data blocks.
   if (adts_get_num_blocks(header) != 0) return std::nullopt;
-  return AudioUnit{copy_bytes(unit.subspan(get_adts_header_size(unit))), kAacSampleCount};
+  return AudioUnit{copy_bytes(block), kAacSampleCount};
 }
 
 // ISO/IEC 14496-3, Section 1.7.
@@ -54,7 +77,6 @@ std::size_t read_latm_size(ByteView data) {
 
 // A StreamMuxConfig of version 0, with one subframe, program and layer, as ETSI TS 101 154 requires.
 TrackFormat read_latm_format(BitReader& bits) {
-  constexpr std::uint32_t kLowComplexityType = 2;
   constexpr std::uint32_t kSingleLayerFields = 1 << 13;  // Only allStreamsSameTimeFraming is set.
   if (bits.read_bits(15) != kSingleLayerFields) return {};
   std::uint32_t object_type = bits.read_bits(5);

@@ -32,6 +32,7 @@ std::vector<Frame> VideoParser::flush_frames() {
   std::vector<Frame> frames = parse_frames(true);
   buffer_ = {};
   first_times_ = previous_times_ = std::nullopt;
+  decode_times_.discard_times();
   builder_.require_keyframe();
   return frames;
 }
@@ -97,7 +98,8 @@ std::optional<FrameTimes> VideoParser::take_times(const AccessUnit& unit) {
     previous_times_->decode_time += frame_duration_;
     previous_times_->presentation_time += frame_duration_;
   }
-  return previous_times_;
+  if (!previous_times_) return std::nullopt;
+  return decode_times_.complete_times(*previous_times_, frame_duration_);
 }
 
 }  // namespace braidcast

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "media/demux/decode_time_generator.h"
 #include "media/demux/elementary_buffer.h"
 #include "media/demux/sample_builder.h"
 
@@ -34,6 +35,7 @@ class VideoParser {
 
   ElementaryBuffer buffer_;
   SampleBuilder builder_;
+  DecodeTimeGenerator decode_times_;
   bool has_input_ = false;                 // Since the last take_frames.
   std::optional<FrameTimes> first_times_;  // Of the first access unit in `buffer_`, once it has been looked up.
   std::optional<FrameTimes> previous_times_;

@@ -1,6 +1,7 @@
 // The frames of real encoders' output, compared with what ffmpeg finds in it.
 #include "media/demux/demuxer.h"
 
+#include <bitstream/mpeg/aac.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -186,6 +187,45 @@ TEST(DemuxerTest, PicturesNeedNotBeAlignedWithPesPackets) {
   const std::vector<Frame> frames = demux_stream(shifted).video;
   EXPECT_EQ(join_frames(frames), join_frames(expected_frames));
   for (const Frame& frame : frames) EXPECT_EQ(frame.duration, kTicksPerSecond / 25);
+}
+
+TEST(DemuxerTest, ReorderedPicturesWithoutDecodingTimesGetAscendingOnes) {
+  for (const char* options : {"-bf 2 -b-pyramid none", "-bf 3", "-bf 7 -x264-params open-gop=1:b-adapt=0"}) {
+    SCOPED_TRACE(options);
+    const std::vector<Frame> expected_frames =
+        demux_stream(run_ffmpeg(fmt::format("{} -t 4 -c:v libx264 -g 25 {} -f mpegts", kPicture, options))).video;
+    StreamBuilder builder;
+    Bytes media = builder.build_tables();
+    for (const Frame& frame : expected_frames) {
+      const Duration time = 1ms * (frame.presentation_time * 1000 / kTicksPerSecond);
+      append_bytes(media, builder.build_pes(builder.video_pid, time, join_frames({&frame, 1})));
+    }
+    const std::vector<Frame> frames = demux_stream(media).video;
+    ASSERT_THAT(frames, SizeIs(expected_frames.size()));
+    for (std::size_t index = 1; index < frames.size(); ++index) {
+      EXPECT_EQ(frames[index].presentation_time, expected_frames[index].presentation_time);
+      EXPECT_GT(frames[index].decode_time, frames[index - 1].decode_time);
+      if (index < 50) continue;
+      EXPECT_LE(frames[index].decode_time, frames[index].presentation_time);
+      EXPECT_EQ(frames[index].duration, kTicksPerSecond / 25);
+    }
+  }
+}
+
+TEST(DemuxerTest, AacIsMainOnlyIfItsFramesUsePrediction) {
+  for (const auto& [options, expected_type] : {std::pair{"-ac 1", 2}, {"-ac 2", 2}, {"-profile:a aac_main", 1}}) {
+    SCOPED_TRACE(options);
+    Bytes audio = run_ffmpeg(fmt::format("{} -t 1 {} -f adts", kTone, options));
+    for (std::size_t offset = 0; offset < audio.size(); offset += adts_get_length(&audio[offset]))
+      audio[offset + 2] &= 0x3F;  // The profile Main.
+    StreamBuilder builder{.has_video = false};
+    const Bytes tables = builder.build_tables();
+    const std::vector<Frame> frames =
+        demux_stream(join_bytes({tables, builder.build_pes(builder.audio_pid, 0s, audio)})).audio;
+    ASSERT_GT(frames.size(), 40U);
+    EXPECT_EQ(frames.back().format->codec, "mp4a.40.2");
+    EXPECT_EQ(frames.back().format->configuration.at(0) >> 3, expected_type);
+  }
 }
 
 TEST(DemuxerTest, AudioHasEveryFrameAndFollowsChangesOfItsFormat) {
