@@ -317,8 +317,12 @@ TimePoint Playout::release_entries(TimePoint now) {
 }
 
 Duration Playout::compute_release_lead(TimePoint now, std::span<const TimelineEntry> entries) const {
-  // A player with its own clock presents a segment somewhat before its deadline, and its decoder reads ahead.
-  const Duration player_lead = releases_early_ && played_count_ > 0 ? ReleaseGuard::kMinDuration : 0s;
+  // A player with its own clock presents a segment somewhat before its deadline, and its decoder reads ahead. It also
+  // needs the previous segment's last audio, which multiplexers send up to 0.4 s after its video.
+  const Duration audio_lead =
+      ReleaseGuard::compute_settled_duration(schedule_.get_live_delay()) - ReleaseGuard::kMinDuration;
+  const Duration player_lead =
+      releases_early_ && played_count_ > 0 ? std::max(ReleaseGuard::kMinDuration, audio_lead) : 0s;
   return get_release_guard(now) + player_lead +
          std::max(compute_continuation_lead(entries),
                   std::min(compute_burst_lead(entries), schedule_.get_live_delay() / 2));

@@ -49,6 +49,17 @@ TEST(ShortDelayTest, PlayerWithAClockGetsAShortSegmentAsSoonAsItIsComplete) {
   EXPECT_GT(std::ranges::count_if(plays, is_early), std::ssize(plays) / 2);
 }
 
+TEST(ShortDelayTest, PlayerWithAClockGetsTheSegmentsOfATakeoverInTimeForTheirAudio) {
+  const SimulationResult result =
+      simulate_scenario(make_scenario("segment_duration_ms = 1000", "rtt_ms = 30, releases_early = true",
+                                      R"({at_s = 12.33, action = "kill", target = "publisher"})") +
+                        kStandby);
+  const auto plays = result.find_events<PlayedEvent>(result.world.get_viewers().begin);
+  ASSERT_GT(plays.size(), 14U);
+  for (const auto& play : std::span(plays).subspan(3))
+    EXPECT_LT(play.first, play.second.segment.commit.descriptor.position + 3300ms);
+}
+
 TEST(ShortDelayTest, TakeoverAtTheDefaultDelayLosesNoShortSegment) {
   for (const int duration_ms : {100, 250, 500}) {
     SCOPED_TRACE(duration_ms);
