@@ -142,8 +142,21 @@ class CdnOrigin::Server {
     if (resource != kPlaylistPath)
       return make_media_segment_response(query_content(*name, &OriginContent::find_media_segment, resource));
     const std::optional<std::string> text = query_content(*name, &OriginContent::format_playlist);
-    if (!text) return make_http_error(503, "this origin has not played all of the last seconds of the stream");
-    return make_http_response(kPlaylistType, *text);
+    if (text) return make_http_response(kPlaylistType, *text);
+    std::string message = "this origin has not played all of the last seconds of the stream";
+    // A page that reaches no seeder finds its token's streams here. The root is open to tokens that cover no other.
+    if (directory != "/" && !stream_prefixes_.empty()) message += "\nLive streams:" + list_live_streams(*name + '/');
+    return make_http_error(503, message);
+  }
+
+  // Returns each name that starts with `prefix`, after a space.
+  std::string list_live_streams(const std::string& prefix) {
+    const std::lock_guard lock(mutex_);
+    std::string names;
+    for (auto& [name, content] : contents_) {
+      if (name.starts_with(prefix) && content.is_live(read_clock_())) names += ' ' + name;
+    }
+    return names;
   }
 
   std::vector<Sha256Digest> secret_digests_;

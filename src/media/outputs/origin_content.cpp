@@ -64,6 +64,8 @@ bool OriginContent::is_current(TimePoint now) {
   return format_playlist(now) || (playlist_.has_ended() && now - confirmation_time_ <= kMaxConfirmationAge);
 }
 
+bool OriginContent::is_live(TimePoint now) { return format_playlist(now) && !playlist_.has_ended(); }
+
 std::optional<std::string> OriginContent::format_playlist(TimePoint now) {
   apply_due_updates(now);
   // The seeders that confirm the end may be cut off from the next publisher, so their word does not last either.

@@ -27,6 +27,8 @@ class OriginContent {
 
   // Whether the origin has the live playlist, or knows that no stream is live.
   bool is_current(TimePoint now);
+  // Whether it has a playlist that has not ended.
+  [[nodiscard]] bool is_live(TimePoint now);
   std::optional<std::string> format_playlist(TimePoint now);
   std::vector<SharedBytes> find_media_segment(TimePoint now, std::string_view path);
 

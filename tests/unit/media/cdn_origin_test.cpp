@@ -85,6 +85,10 @@ TEST(CdnOriginStreamsTest, ServesEachStreamOnlyInItsDirectory) {
   }
   EXPECT_EQ(fetch_path("/league/a/" + media_paths["league/a/hls"]).status, 404);
   EXPECT_EQ(fetch_path("/league/later/stream.m3u8").status, 503);
+  EXPECT_THAT(fetch_path("/league/later/stream.m3u8").body, testing::EndsWith("\nLive streams:\n"));
+  EXPECT_THAT(fetch_path("/league/stream.m3u8").body, testing::EndsWith("\nLive streams: league/a league/a/hls\n"));
+  origin.end_stream("league/a/hls");
+  EXPECT_THAT(fetch_path("/league/stream.m3u8").body, testing::EndsWith("\nLive streams: league/a\n"));
   for (const char* path : {"/stream.m3u8", "//stream.m3u8", "/cup/stream.m3u8", "/league/b/../a/stream.m3u8"})
     EXPECT_EQ(fetch_path(path).status, 404) << path;
   EXPECT_THAT(fetch_path("/access?credential=00").body, testing::HasSubstr("directory is missing"));
