@@ -24,13 +24,20 @@ import threading
 from source_frames import compute_frame_digest, compute_picture_digest
 
 PAGE_PATH = pathlib.Path(__file__).with_name("browser_recorder.html")
+POST_SCRIPT_PATH = pathlib.Path(__file__).parent.parent / "e2e" / "ordered_post.js"
 FIREFOX_PREFERENCES = {"network.dns.disabled": True, "browser.preonboarding.enabled": False}
 messages = queue.SimpleQueue()
 
 
 class RecordingHandler(http.server.SimpleHTTPRequestHandler):
+    event_number = None  # The latest.
+
     def do_POST(self):
-        messages.put(self.rfile.read(int(self.headers["Content-Length"])))
+        size, number = int(self.headers["Content-Length"]), self.headers["Event-Number"]
+        body = self.rfile.read(size)
+        if len(body) == size and number != RecordingHandler.event_number:
+            RecordingHandler.event_number = number
+            messages.put(body)
         self.send_response(204)
         self.end_headers()
 
@@ -114,7 +121,7 @@ def write_messages(events_file):
 def run_viewer(arguments):
     site_directory = arguments.events.with_suffix(".site")
     site_directory.mkdir()
-    for path in [*arguments.browser_directory.iterdir(), PAGE_PATH]:
+    for path in [*arguments.browser_directory.iterdir(), PAGE_PATH, POST_SCRIPT_PATH]:
         (site_directory / path.name).symlink_to(path.resolve())
     config = json.loads(arguments.config)
     (site_directory / "options.json").write_text(json.dumps(

@@ -16,6 +16,7 @@ from processes import REPOSITORY, allocate_address, allocate_port, run_braidcast
 
 BROWSERS = ["chromium", "firefox"]
 SITE_DIRECTORY = REPOSITORY / "build-browser" / "site"
+RECORDER_FILE_NAMES = ["browser_recorder.html", "ordered_post.js"]
 CHROMIUM_FLAGS = ["headless", "disable-gpu", "no-first-run", "disable-background-networking", "disable-sync",
                   "disable-component-update", "no-proxy-server", "disable-popup-blocking",
                   "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"]
@@ -43,8 +44,12 @@ class SiteHandler(http.server.SimpleHTTPRequestHandler):
             super().do_HEAD()
 
     def do_POST(self):
-        with open(self.server.browsers[self.path[1:]].events_path, "ab") as events_file:
-            events_file.write(self.rfile.read(int(self.headers["Content-Length"])) + b"\n")
+        size, number = int(self.headers["Content-Length"]), self.headers["Event-Number"]
+        body = self.rfile.read(size)
+        if len(body) == size and (not number or self.server.event_numbers.get(self.path) != number):
+            self.server.event_numbers[self.path] = number
+            with open(self.server.browsers[self.path[1:]].events_path, "ab") as events_file:
+                events_file.write(body + b"\n")
         self.send_response(204)
         self.end_headers()
 
@@ -61,11 +66,12 @@ class Site(http.server.ThreadingHTTPServer):
         self.deployment = deployment
         self.directory = deployment.directory / "site"
         self.directory.mkdir()
-        for path in [*SITE_DIRECTORY.iterdir(), Path(__file__).with_name("browser_recorder.html")]:
+        for path in [*SITE_DIRECTORY.iterdir(), *map(Path(__file__).with_name, RECORDER_FILE_NAMES)]:
             (self.directory / path.name).symlink_to(path)
         super().__init__(("127.0.0.1", 0), functools.partial(SiteHandler, directory=self.directory))
         self.url = f"http://127.0.0.1:{self.server_port}/"
         self.browsers = {}
+        self.event_numbers = {}  # The latest, by path.
         self.request_log = []
         self.error_statuses = {}  # By path, for its next GET requests. Status 0 closes the connection.
         threading.Thread(target=self.serve_forever, daemon=True).start()
