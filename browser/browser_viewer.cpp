@@ -137,11 +137,8 @@ void BrowserViewer::post_status(TimePoint now) {
   if (now - list_request_time_ > kListAnswerTimeout) state = StreamState::kNoSeeder;
   if (output_) state = output_->update_state(now, statistics);
   const bool is_isolated = output_ ? viewer_.is_isolated(now) : state != StreamState::kNotStarted;
-  post_json({{"type", "status"},
-             {"state", format_stream_state(state)},
-             {"senders", senders},
-             {"isIsolated", is_isolated},
-             {"token_expiry_s", viewer_.get_token().credential.claims.expiry_unix_s}});
+  post_json(
+      {{"type", "status"}, {"state", format_stream_state(state)}, {"senders", senders}, {"isIsolated", is_isolated}});
 
   // The retries of an isolated viewer's request would open sessions that it has no other use for.
   const Duration list_interval = state == StreamState::kPlaying ? kPlayingListInterval : kWaitingListInterval;

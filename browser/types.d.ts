@@ -32,6 +32,13 @@ interface ViewerEvent extends Partial<Statistics> {
   streams?: StreamEntry[];
 }
 
+interface TokenClaims {
+  expiry_s: number; // 0 never expires.
+  key_fingerprint: number;
+  covers_default_stream: boolean;
+  prefixes: string[];
+}
+
 // Durations are in seconds.
 interface PlaylistSegment {
   number: number;

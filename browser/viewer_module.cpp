@@ -87,6 +87,20 @@ std::string get_input_text() { return {input.begin(), input.end()}; }
               format_cdn_credential(derive_cdn_credential(credential, static_cast<std::uint64_t>(expiry_unix_s)))}});
 }
 
+// The input is a JSON object with a `token`, and possibly a `stream` that it must cover. Posts what the token claims,
+// which only a seeder can confirm. It needs no viewer.
+[[clang::export_name("readTokenClaims")]] void post_token_claims() {
+  const Json arguments = Json::parse(input);
+  ViewerToken token = parse_viewer_token(arguments.at("token").get<std::string>());
+  if (arguments.contains("stream")) token = select_stream(token, arguments.at("stream").get<std::string>());
+  Json prefixes = Json::array();
+  for (const Scope& scope : token.scopes) prefixes.push_back(scope.prefix);
+  post_json({{"expiry_s", token.credential.claims.expiry_unix_s},
+             {"key_fingerprint", compute_key_fingerprint(token.publisher_public_key)},
+             {"covers_default_stream", token.credential.claims.covers_stream("")},
+             {"prefixes", prefixes}});
+}
+
 [[clang::export_name("stopViewer")]] void stop_viewer() { instance->get_viewer().begin_shutdown(read_clock()); }
 
 }  // namespace braidcast

@@ -2,11 +2,13 @@
 
 import { findMediaType } from './codecs.js';
 
-// In seconds, after the first failure of the browser's audio decoder. Each further one multiplies it.
-const FIRST_SUSPENSION = 0.5;
-const SUSPENSION_FACTOR = 4;
-// A failure this long after a suspension counts as the first again.
-const RECOVERY_DURATION = 60;
+// In seconds. A decoder fails somewhat ahead of the position. A failure that continues doubles its suspension, up to a limit.
+const MIN_SUSPENSION = 0.5;
+const MAX_EXTENSION = 8;
+// A decoder that starts within this of a suspension reads the audio that has failed.
+const SUSPENSION_MARGIN = 0.25;
+// The fan is told of a longer suspension.
+const MAX_BRIEF_SUSPENSION = 2.5;
 
 /** @param {AudioTrackState} track */
 function isPlayable({ is_active: isActive, is_scrambled: isScrambled, format }) {
@@ -26,7 +28,8 @@ export class AudioSelector {
   #timeline;
   /** @type {AudioPreference} */
   preference = {};
-  #suspension = { end: -Infinity, count: 0 };
+  /** @type {{trackId: number, start: number, end: number}[]} */
+  #suspensions = [];
 
   /** @param {import('./media_timeline.js').MediaTimeline} timeline */
   constructor(timeline) {
@@ -44,11 +47,20 @@ export class AudioSelector {
    * @returns {AudioTrackState | undefined}
    */
   selectTrack(position) {
-    if (position < this.#suspension.end) return undefined;
     const tracks = this.listTracks(position);
     const { id, language } = this.preference;
     const sameLanguage = tracks.filter((track) => track.language === language);
     return sameLanguage.find((track) => track.id === id) ?? sameLanguage[0] ?? tracks[0];
+  }
+
+  /**
+   * Returns the interval around `position` in which silence replaces the selected track, if there is one.
+   * @param {number} position
+   * @param {number} margin
+   */
+  findSuspension(position, margin = 0) {
+    return this.#suspensions.find(({ trackId, start, end }) => (
+      position >= start && position < end + margin && trackId === this.selectTrack(position)?.id));
   }
 
   /**
@@ -65,23 +77,28 @@ export class AudioSelector {
   }
 
   /**
-   * Returns the `audio_codec` that plays, or else the `unplayable_audio`, as in MediaDescription.
+   * Returns the `audio_codec` that is selected, or else the `unplayable_audio`, as in MediaDescription.
    * @param {number} position
    */
   describeAudio(position) {
     const selected = this.selectTrack(position);
-    if (selected) return { audio_codec: selected.format.codec === 'mp3' ? 'MP3' : selected.codec };
+    if (selected) {
+      const suspension = this.findSuspension(position);
+      const hasFailed = suspension?.end - suspension?.start > MAX_BRIEF_SUSPENSION;
+      return { audio_codec: selected.format.codec === 'mp3' ? 'MP3' : selected.codec, ...hasFailed && { has_audio_failed: true } };
+    }
     const first = this.#timeline.findSegment(position)?.tracks.find((track) => track.is_active);
-    const isBriefFailure = position < this.#suspension.end && this.#suspension.count === 1;
-    return first && !isBriefFailure ? { unplayable_audio: nameFormat(first) } : {};
+    return first ? { unplayable_audio: nameFormat(first) } : {};
   }
 
   /**
-   * Replaces the audio by silence until somewhat after `position`, since the browser has failed at earlier audio.
+   * Replaces the audio around `position` by silence, since the browser has failed there.
    * @param {number} position
    */
   suspendAudio(position) {
-    const count = position > this.#suspension.end + RECOVERY_DURATION ? 0 : this.#suspension.count;
-    this.#suspension = { end: position + FIRST_SUSPENSION * SUSPENSION_FACTOR ** count, count: count + 1 };
+    this.#suspensions = this.#suspensions.filter(({ end }) => end > this.#timeline.start - SUSPENSION_MARGIN);
+    const latest = this.findSuspension(position, SUSPENSION_MARGIN);
+    if (latest) latest.end += Math.min(latest.end - latest.start, MAX_EXTENSION);
+    else this.#suspensions.push({ trackId: this.selectTrack(position)?.id, start: position - SUSPENSION_MARGIN, end: position + MIN_SUSPENSION });
   }
 }

@@ -9,6 +9,7 @@
 import { AudioSelector } from './audio_selector.js';
 import { CaptionDecoder } from './caption_decoder.js';
 import { CaptionTracks } from './caption_tracks.js';
+import { findMediaType, nameVideoProfile } from './codecs.js';
 import { ListenerSet } from './listener_set.js';
 import { MediaTimeline, findLaterIndex, MIN_LEAD_IN_TIME } from './media_timeline.js';
 import { MediaWriter } from './media_writer.js';
@@ -38,6 +39,10 @@ const STALL_TIMEOUT = 4;
 const RECOVERY_DURATION = 2;
 // Audio that is further behind the segment's end is replaced by silence, and delays nothing.
 const MAX_AUDIO_LAG = 1.5;
+// A stalled player that is further ahead of the live position waits for it, and would otherwise run out of media again.
+const MAX_EARLINESS = 0.3;
+// A seek at each change of the MediaSource omits less.
+const MIN_REPORTED_JUMP = 0.25;
 const MAX_PLAUSIBLE_DELAY = 120;
 const MAX_RECENT_SEGMENT_COUNT = 256;
 
@@ -50,6 +55,7 @@ export class LivePlayer {
   #lastFrame;
   #handleCue;
   #handleStall;
+  #handleJump;
   #listeners = new ListenerSet();
   /** @type {number | undefined} */
   #timer;
@@ -75,6 +81,8 @@ export class LivePlayer {
   #stallTime = Infinity;
   #failure = { count: 0, position: -Infinity };
   #undecodableKeyframeCount = 0;
+  #unplayableProfile = ''; // Of the latest video frames.
+  #hasNewSource = false;
   /** @type {string[]} */
   #recentKeys = [];
   /** @type {Partial<Segment>} */
@@ -84,19 +92,24 @@ export class LivePlayer {
   /**
    * `lastFrame` is a canvas that covers `video` while that has no picture. `handleCue` gets each SCTE-35 cue as it is played.
    * `handleStall` is called after the picture has stood for another reason than a pause, a fan's seek or a break in the media.
+   * `handleJump` is called when playback passes over media that it has, other than by a fan's seek.
    * @param {HTMLVideoElement} video
    * @param {{lastFrame: HTMLCanvasElement, handleCue?: (cue: TimedCue, programTimeMs: number | null) => void,
-   *   handleStall?: (duration: number) => void}} options
+   *   handleStall?: (duration: number) => void, handleJump?: (position: number, duration: number) => void}} options
    */
-  constructor(video, { lastFrame, handleCue = () => {}, handleStall = () => {} }) {
+  constructor(video, { lastFrame, handleCue = () => {}, handleStall = () => {}, handleJump = () => {} }) {
     this.#video = video;
     this.#lastFrame = lastFrame;
     this.#handleCue = handleCue;
     this.#handleStall = handleStall;
+    this.#handleJump = handleJump;
     this.captionTracks = new CaptionTracks(video);
     this.#listeners.addListener(video, 'loadeddata', () => (lastFrame.hidden ||= video.videoWidth > 0));
     this.#listeners.addListener(video, 'error', () => video.error && this.#handleError(video.error.message));
-    for (const type of ['pause', 'play']) this.#listeners.addListener(video, type, () => (this.#hasUserPaused = this.isPaused && !video.error));
+    // Chromium pauses a muted video in a hidden tab, and any video in a frozen one. It does not continue the latter.
+    this.#listeners.addListener(video, 'pause', () => (this.#hasUserPaused ||= this.isPaused && !video.error && !(document.hidden && video.muted)));
+    this.#listeners.addListener(video, 'play', () => (this.#hasUserPaused &&= video.paused));
+    this.#listeners.addListener(document, 'resume', () => this.#hasUserPaused || !this.isPaused || (this.#phase = 'ready'));
     this.#listeners.addListener(video, 'seeking', () => this.#followSeek());
     // A hidden tab's timers are late.
     for (const type of ['loadedmetadata', 'seeked', 'play', 'waiting']) this.#listeners.addListener(video, type, () => this.#controlPlayback());
@@ -107,8 +120,8 @@ export class LivePlayer {
   destroy(keepsPicture = false) {
     clearTimeout(this.#timer);
     this.#listeners.removeListeners();
-    this.#destroyWriter();
     this.captionTracks.removeCaptions(Infinity);
+    this.#destroyWriter();
     this.#lastFrame.hidden ||= !keepsPicture;
   }
 
@@ -141,12 +154,12 @@ export class LivePlayer {
   }
 
   get timeBehindLive() {
-    return Math.max(0, Math.min(this.#livePosition, this.#timeline.end) - this.#shownPosition);
+    return Math.max(0, this.#liveEdge - this.#shownPosition);
   }
 
   // How far behind the live position a replay can start.
   get replayDuration() {
-    return Math.max(0, Math.min(this.#livePosition, this.#timeline.end) - this.#timeline.start);
+    return Math.max(0, this.#liveEdge - this.#timeline.start);
   }
 
   // Of the media that has arrived and is not yet live.
@@ -156,6 +169,11 @@ export class LivePlayer {
 
   get programTimeMs() {
     return this.#timeline.findProgramTimeMs(this.#shownPosition);
+  }
+
+  // Up to when the player has media, in milliseconds of Unix time, if that is known.
+  get endProgramTimeMs() {
+    return this.#timeline.findProgramTimeMs(this.#timeline.end);
   }
 
   get audioTracks() {
@@ -172,12 +190,15 @@ export class LivePlayer {
 
   /** @param {number} duration 0 returns to the live position. */
   seekBehindLive(duration) {
-    if (this.#timeline.end > 0) this.#seekTo(Math.min(this.#livePosition, this.#timeline.end) - duration);
+    const hasEnded = this.#video.ended;
+    if (this.#timeline.end > 0) this.#seekTo(this.#liveEdge - duration);
+    // An element pauses at its end, which is not the fan's pause.
+    if (hasEnded && this.isReplaying) this.#phase = 'ready';
   }
 
   // Playback then continues at this position, and not live.
   pausePlayback() {
-    this.isReplaying = this.#phase === 'started';
+    this.isReplaying = this.#hasUserPaused = this.#phase === 'started';
     this.#video.pause();
   }
 
@@ -189,6 +210,12 @@ export class LivePlayer {
     this.#clock.setLivePosition(readClock(), Math.max(this.#livePosition, this.#timeline.end - duration));
   }
 
+  // The next segments come from another source of the same stream. The media so far stays.
+  changeSource() {
+    this.#recentKeys = [];
+    this.#hasNewSource = true;
+  }
+
   /**
    * Call with each result of parseRecord.
    * @param {Segment} segment
@@ -197,6 +224,9 @@ export class LivePlayer {
     const key = `${segment.number} ${segment.program_time_ms}`;
     if (this.#recentKeys.includes(key)) return; // Its source has reconnected.
     this.#recentKeys = [...this.#recentKeys.slice(-MAX_RECENT_SEGMENT_COUNT), key];
+    if (this.#hasNewSource) Object.assign(segment, { is_break: true, video_frames_before_break: [] });
+    this.#hasNewSource = false;
+    this.#removeUnplayableVideo(segment);
     const timeline = this.#timeline;
     const previousEnd = timeline.playableEnd;
     const followsEnd = timeline.hasEnded;
@@ -214,6 +244,16 @@ export class LivePlayer {
     this.#controlPlayback();
   }
 
+  /** @param {Segment} segment The demultiplexer knows only which codecs the browser has. */
+  #removeUnplayableVideo(segment) {
+    const format = segment.video_frames[segment.video_frames.length - 1]?.format;
+    if (format) this.#unplayableProfile = findMediaType(format) ? '' : nameVideoProfile(segment.video_codec, format);
+    for (const name of /** @type {const} */ (['video_frames', 'video_frames_before_break'])) {
+      segment[name] = segment[name].filter((frame) => findMediaType(frame.format));
+    }
+    if (this.#unplayableProfile && segment.video_codec) Object.assign(segment, { video_codec: '', unplayable_video: this.#unplayableProfile });
+  }
+
   // `#position` is as old as the latest control step.
   get #shownPosition() {
     return this.#writer && !this.#video.seeking ? this.#writer.position : this.#position;
@@ -221,6 +261,11 @@ export class LivePlayer {
 
   get #livePosition() {
     return this.#clock.getLivePosition(readClock());
+  }
+
+  // A stream continues during an outage, and not after its end.
+  get #liveEdge() {
+    return this.#timeline.hasEnded ? Math.min(this.#livePosition, this.#timeline.end) : this.#livePosition;
   }
 
   /**
@@ -233,7 +278,7 @@ export class LivePlayer {
     if (segment.presentationTime === undefined) {
       // Playback continues where it has stalled.
       const isContinued = this.#livePosition > -Infinity && this.#livePosition < previousEnd;
-      if (!isContinued) this.#clock.setLivePosition(readClock(), Math.max(previousEnd, timeline.start));
+      this.#clock.setLivePosition(readClock(), Math.max(isContinued ? this.#livePosition : previousEnd, timeline.start));
       return;
     }
     const end = start + segment.duration_ms / 1000;
@@ -351,22 +396,33 @@ export class LivePlayer {
   }
 
   #controlPlayback() {
-    if (this.#timeline.end === 0) return;
+    if (this.#timeline.end === 0 || this.#listeners.isRemoved) return;
     this.#isWaitExpected ||= this.isPaused || this.isReplaying || document.hidden || this.#timeline.hasEnded;
     if (this.#writer) this.#verifySeek();
-    if (this.#writer) this.#recordProgress();
+    const cues = this.#writer ? this.#recordProgress() : [];
+    const [position, hasPlayed] = [this.#position, this.#progressTime > -Infinity];
     if (!this.#writer) this.#resumePlayback();
     else if (this.#phase !== 'started') this.#startWhenDue();
     else if (!this.isPaused) this.#followLivePosition();
-    this.#writer?.writeSamples();
+    if (!this.#awaitsLivePosition) this.#writer?.writeSamples();
+    // These come last, since a listener may destroy this player.
+    if (hasPlayed && this.#position > position + MIN_REPORTED_JUMP) this.#handleJump(this.#position, this.#position - position);
+    for (const cue of cues) if (!this.#listeners.isRemoved) this.#handleCue(cue, this.#timeline.findProgramTimeMs(cue.time));
   }
 
+  // After a pause of the encoder, the next media arrives before it is due.
+  get #awaitsLivePosition() {
+    return this.#phase === 'started' && this.#writer?.isSeeking === false && this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA &&
+      this.#livePosition < this.#position - MAX_EARLINESS;
+  }
+
+  // Returns the cues that playback has reached.
   #recordProgress() {
     const previousPosition = this.#position;
     // The `seeking` event may be yet to come.
-    if (this.#video.seeking) return;
+    if (this.#video.seeking) return [];
     this.#position = this.#writer.position;
-    if (this.#video.paused || this.#writer.isSeeking || this.#position <= previousPosition + 0.002) return;
+    if (this.#video.paused || this.#writer.isSeeking || this.#position <= previousPosition + 0.002) return [];
     const waitDuration = readClock() - this.#progressTime - (this.#position - previousPosition) / this.#video.playbackRate;
     const isAtBreak = Math.abs(this.#position - this.#timeline.breakTime) < MAX_LATENESS;
     if (waitDuration > MIN_STALL_DURATION && !this.#isWaitExpected && !isAtBreak) this.#handleStall(waitDuration);
@@ -375,13 +431,14 @@ export class LivePlayer {
     this.#stallTime = Infinity;
     if (this.#position > this.#failure.position + RECOVERY_DURATION) this.#failure.count = 0;
     const { cues } = this.#timeline;
-    for (const cue of cues.slice(findLaterIndex(cues, previousPosition), findLaterIndex(cues, this.#position))) this.#handleCue(cue, this.#timeline.findProgramTimeMs(cue.time));
+    return cues.slice(findLaterIndex(cues, previousPosition), findLaterIndex(cues, this.#position));
   }
 
   // At the start, and after a failure. A second failure at one position shows that the media there is damaged.
   #resumePlayback() {
     const timeline = this.#timeline;
-    let position = this.isReplaying ? this.#position : this.#livePosition + SEEK_DURATION;
+    // The live position can precede what has been shown, as when the next stream arrives early.
+    let position = this.isReplaying ? this.#position : Math.max(this.#position, this.#livePosition + SEEK_DURATION);
     if (this.#failure.count > 1 && timeline.hasVideo(position)) {
       const keyframe = timeline.keyframes[findLaterIndex(timeline.keyframes, this.#failure.position)];
       if (!keyframe) return;
@@ -435,7 +492,8 @@ export class LivePlayer {
     else this.#rateController.resetErrors();
     this.#applyRate();
 
-    const lacksMedia = timeline.playableEnd < this.#position + 1 || document.hidden; // Browsers suspend silent video there.
+    const lacksMedia = timeline.playableEnd < this.#position + 1 || this.#awaitsLivePosition ||
+      document.hidden; // Browsers suspend silent video there.
     this.#stallTime = lacksMedia ? Infinity : Math.min(this.#stallTime, now);
     if (now - this.#stallTime > STALL_TIMEOUT) this.#handleError(`playback did not advance for ${STALL_TIMEOUT} s`);
     else if (now - this.#stallTime > 0.2 && !this.#writer.isSeeking) this.#jumpOverHole();
@@ -460,9 +518,10 @@ export class LivePlayer {
   #handleError(message) {
     if (!this.#writer) return;
     console.warn(`Playback failed: ${message}`);
-    const { tracks, audioTime } = this.#writer;
+    const { tracks, refusedAudioTime: audioTime = this.#shownPosition } = this.#writer;
     // Not every browser says which decoder has failed.
-    const isAudioError = /audio/i.test(message) && this.#audioSelector.selectTrack(audioTime) !== undefined;
+    const isAudioError = /audio/i.test(message) && this.#audioSelector.selectTrack(audioTime) !== undefined &&
+      !(this.#audioSelector.findSuspension(audioTime)?.end > this.#writer.audioTime);
     if (isAudioError || this.#failure.count > 1 || !tracks.hasVideo) this.#audioSelector.suspendAudio(audioTime);
     if (!isAudioError) this.#failure = { count: this.#failure.count + 1, position: this.#position };
     this.#destroyWriter();

@@ -44,6 +44,16 @@ function findItem(items, time) {
   return items[Math.max(0, findLaterIndex(items, time) - 1)];
 }
 
+/**
+ * A reader that still has `frame` must not keep the later ones alive.
+ * @param {Frame} frame
+ */
+function evictFrame(frame) {
+  const { next } = frame;
+  Object.assign(frame, { next: undefined, isEvicted: true });
+  return next;
+}
+
 export class MediaTimeline {
   /** @type {TimelineSegment[]} */
   #segments = [];
@@ -57,8 +67,11 @@ export class MediaTimeline {
   #lastVideoFrame = null;
   /** @type {number | undefined} */
   #offset; // From the timestamps since the latest break to the timeline.
+  #needsPeriod = true; // No segment with a timestamp has followed that break.
   #previousStart = 0; // Of the latest segment.
   #requiresKeyframe = true;
+  #byteCount = 0; // Of all segments so far.
+  #firstTime = 0; // From which the media that is kept can be decoded.
   breakTime = 0; // Of the latest.
   videoEnd = 0;
   audioEnd = 0;
@@ -70,7 +83,18 @@ export class MediaTimeline {
 
   // The earliest position to seek to.
   get start() {
-    return Math.max(this.#segments[0]?.time ?? 0, this.end - REPLAY_DURATION);
+    return Math.max(this.#firstTime, this.end - REPLAY_DURATION);
+  }
+
+  /**
+   * Returns the duration of about `size` bytes of media from `position` on.
+   * @param {number} position
+   * @param {number} size
+   */
+  measureDuration(position, size) {
+    const first = this.findSegment(position);
+    const last = this.#segments.find(({ byteOffset }) => byteOffset > first.byteOffset + size);
+    return last ? size * (last.time - first.time) / (last.byteOffset - first.byteOffset) : Infinity;
   }
 
   // Up to where an element can play before more arrives.
@@ -114,20 +138,21 @@ export class MediaTimeline {
    */
   appendSegment(segment) {
     this.#appendVideo(segment.video_frames_before_break);
-    if (segment.is_break || this.hasEnded || this.#isJump(segment.start_time)) this.#offset = undefined;
+    if (this.hasEnded) this.#offset = undefined;
+    const isBreak = this.#needsPeriod ||= segment.is_break || this.hasEnded || this.#isJump(segment.start_time);
     this.hasEnded = segment.is_end;
-    const isBreak = this.#offset === undefined;
     if (isBreak && segment.start_time === null) return undefined;
     if (isBreak) this.#startPeriod(segment);
     const videoFrames = this.#appendVideo(segment.video_frames);
     const tracks = segment.audio_tracks.map((track) => this.#appendAudio(track));
+    const byteOffset = this.#byteCount;
+    this.#byteCount += segment.size;
     if (segment.start_time === null) return undefined;
 
     const start = this.#previousStart = segment.start_time + this.#offset;
     const time = Math.max(start, this.breakTime, this.#segments[this.#segments.length - 1]?.time ?? 0);
     const programTimeMs = segment.program_time_ms === undefined ? undefined : segment.program_time_ms + 1000 * (time - start);
-    const size = segment.video_frames.reduce((sum, frame) => sum + frame.data.length, 0);
-    this.#segments.push({ time, size, tracks, programTimeMs });
+    this.#segments.push({ time, byteOffset, tracks, programTimeMs });
     for (const cue of segment.cues) this.#appendCue({ ...cue, time: cue.time === null ? time : Math.max(time, cue.time + this.#offset) });
     this.#evictMedia();
     return { start, isBreak, videoFrames };
@@ -140,8 +165,20 @@ export class MediaTimeline {
     return time < this.#previousStart - MAX_BACKWARD_JUMP || time > this.end + MAX_FORWARD_JUMP;
   }
 
+  /**
+   * Whether the encoder's clock has kept running, as through a skip.
+   * @param {Segment} segment The first after a break.
+   */
+  #continuesClock({ start_time: startTime, program_time_ms: programTimeMs }) {
+    if (this.#offset === undefined) return false;
+    const drift = (programTimeMs - (this.findProgramTimeMs(startTime + this.#offset) ?? NaN)) / 1000;
+    return !this.#isJump(startTime) || Math.abs(drift) < MAX_BACKWARD_JUMP;
+  }
+
   /** @param {Segment} segment The first after a break. */
-  #startPeriod({ video_frames: frames, start_time: startTime }) {
+  #startPeriod(segment) {
+    const { video_frames: frames, start_time: startTime } = segment;
+    const [isSameClock, previousOffset] = [this.#continuesClock(segment), this.#offset];
     const keyframe = frames.find((frame) => frame.is_keyframe);
     const { end } = this;
     if (this.#lastVideoFrame) this.#lastVideoFrame.duration += end - this.videoEnd;
@@ -150,7 +187,10 @@ export class MediaTimeline {
     this.breakTime = Math.max(minDecodeTime + (keyframe ? keyframe.time - keyframe.decode_time : 0), end);
     this.#offset = this.breakTime - (keyframe?.time ?? startTime);
     this.#requiresKeyframe = true;
-    this.cues = this.cues.filter((cue) => cue.time <= end);
+    this.#needsPeriod = false;
+    const pendingCues = this.cues.splice(findLaterIndex(this.cues, end));
+    if (!isSameClock) return;
+    for (const cue of pendingCues) this.#appendCue({ ...cue, time: Math.max(this.breakTime, cue.time - previousOffset + this.#offset) });
   }
 
   /**
@@ -159,7 +199,7 @@ export class MediaTimeline {
    */
   #appendVideo(newFrames) {
     const startIndex = this.#requiresKeyframe ? newFrames.findIndex((frame) => frame.is_keyframe) : 0;
-    const frames = this.#offset === undefined || startIndex < 0 ? [] : newFrames.slice(startIndex);
+    const frames = this.#needsPeriod || startIndex < 0 ? [] : newFrames.slice(startIndex);
     for (const frame of frames) {
       const previous = this.#lastVideoFrame;
       frame.time += this.#offset;
@@ -168,7 +208,7 @@ export class MediaTimeline {
       if (!this.#requiresKeyframe && frame.decode_time > previous.decode_time) previous.duration = frame.decode_time - previous.decode_time;
       if (previous) previous.next = frame;
       const isEntryPoint = frame.startsDecoder || !frame.lead_in || frame.decode_time >= MIN_LEAD_IN_TIME;
-      if (frame.is_keyframe && isEntryPoint) this.keyframes.push(frame);
+      if (frame.is_keyframe && isEntryPoint) this.keyframes.push(Object.assign(frame, { byteOffset: this.#byteCount }));
       this.#lastVideoFrame = frame;
       this.#requiresKeyframe = false;
       this.videoEnd = Math.max(this.videoEnd, frame.time + frame.duration);
@@ -197,16 +237,37 @@ export class MediaTimeline {
 
   /** @param {TimedCue} cue Encoders repeat a cue until its time. */
   #appendCue(cue) {
-    const isRepetition = this.cues.some(({ time, data }) => time === cue.time && `${data}` === `${cue.data}`);
+    const isRepetition = this.cues.some(({ time, data }) => Math.abs(time - cue.time) < 0.001 && `${data}` === `${cue.data}`);
     if (!isRepetition) this.cues.splice(findLaterIndex(this.cues, cue.time), 0, cue);
   }
 
+  /** @param {{byteOffset?: number}} item */
+  #exceedsMaxSize({ byteOffset }) {
+    return this.#byteCount - byteOffset > MAX_SIZE;
+  }
+
   #evictMedia() {
-    let size = this.#segments.reduce((sum, segment) => sum + segment.size, 0);
-    const isOld = () => size > MAX_SIZE || this.#segments[1].time < this.end - REPLAY_DURATION - EVICTION_DELAY;
-    while (this.#segments.length > 1 && isOld()) size -= this.#segments.shift().size;
-    for (const items of [this.keyframes, this.cues, ...this.audioFrames.values()]) {
-      items.splice(0, findLaterIndex(items, this.#segments[0].time) - 1);
+    const segments = this.#segments;
+    const oldTime = this.end - REPLAY_DURATION - EVICTION_DELAY;
+    while (segments.length > 1 && (this.#exceedsMaxSize(segments[0]) || segments[1].time < oldTime)) segments.shift();
+    const firstTime = this.#firstTime = Math.max(this.#firstTime, segments[0].time);
+    this.cues.splice(0, findLaterIndex(this.cues, firstTime) - 1);
+    for (const frames of this.audioFrames.values()) frames.splice(0, findLaterIndex(frames, firstTime) - 1).forEach(evictFrame);
+    if (this.keyframes.length > 0) this.#evictVideo();
+  }
+
+  // The first keyframe can precede the first segment, so the frames between them count too.
+  #evictVideo() {
+    const { keyframes } = this;
+    let [frame] = keyframes;
+    keyframes.splice(0, findLaterIndex(keyframes, this.#firstTime) - 1);
+    while (keyframes[1]?.time < this.end - EVICTION_DELAY && this.#exceedsMaxSize(keyframes[0])) {
+      keyframes.shift();
+      this.#firstTime = Math.max(this.#firstTime, keyframes[0].time);
     }
+    while (frame !== keyframes[0]) frame = evictFrame(frame);
+    // A group of pictures that exceeds MAX_SIZE loses its oldest frames. Only a decoder that starts anew lacks them.
+    if (!this.#exceedsMaxSize(frame)) return;
+    while (frame.next?.next && frame.next.time < this.#firstTime) frame.next = evictFrame(frame.next);
   }
 }

@@ -8,20 +8,27 @@ import { TrackBuffer } from './track_buffer.js';
 
 // In seconds from the element's position.
 const WRITE_DURATION = 10;
+const MIN_WRITE_DURATION = 2.5;
 const KEPT_DURATION = 1;
 const REMOVAL_INTERVAL = 2;
+// It shortens WRITE_DURATION. Chromium holds 30 MiB of video on a small device, and makes room during a seek by removing any of it.
+const MAX_WRITE_SIZE = 12e6;
 // When the element has less audio than the first, silence fills it up to the second.
 const MIN_AUDIO_DURATION = 0.1;
 const FILLED_AUDIO_DURATION = 0.5;
 // An audio decoder needs the frames before the first one that is heard. It starts with the video decoder if that is earlier.
 const AUDIO_PREROLL = 0.1;
 const MAX_UNSHOWN_FRAME_COUNT = 12;
+// A longer hole within this of the position shows that the browser has evicted media. Missing pictures leave shorter ones.
+const EVICTION_LOOKAHEAD = 0.2;
+const MAX_HOLE_DURATION = 0.3;
+const MIN_REWRITE_INTERVAL = 2;
 
 export class MediaWriter {
   #video;
   #timeline;
   #audioSelector;
-  #handleError;
+  #handlers;
   #source = new (getMediaSourceClass())();
   #url = URL.createObjectURL(this.#source);
   /** @type {{video?: TrackBuffer, audio?: TrackBuffer}} */
@@ -38,8 +45,11 @@ export class MediaWriter {
   #hasAppended = false; // Since the latest seek.
   #isClearing = false;
   #removalTime = 0;
+  #rewritePosition = -Infinity; // Of the latest eviction.
   requestedPosition = NaN; // This and the next are of the latest seek.
   requestTime = NaN; // In seconds of performance.now.
+  /** @type {number | undefined} */
+  refusedAudioTime; // Of the audio that the browser has failed to append.
   tracks;
 
   /**
@@ -53,13 +63,15 @@ export class MediaWriter {
     this.#video = video;
     this.#timeline = timeline;
     this.#audioSelector = audioSelector;
-    this.#handleError = handleError;
-    this.tracks = tracks;
-    this.#source.onsourceopen = () => {
-      this.#source.onsourceopen = null;
-      this.#source.duration = Infinity;
-      this.writeSamples();
+    // A closure in a method would keep that method's samples for as long as the buffers.
+    const handleIdle = this.#source.onsourceopen = () => this.writeSamples();
+    /** @type {(message: string, time: number) => void} */
+    const handleAudioError = (message, time) => {
+      this.refusedAudioTime = time;
+      handleError(message);
     };
+    this.#handlers = { video: { handleIdle, handleError }, audio: { handleIdle, handleError: handleAudioError } };
+    this.tracks = tracks;
     // A ManagedMediaSource opens only with this, or with another source for AirPlay.
     if (!window.MediaSource) video.disableRemotePlayback = true;
     video.src = this.#url;
@@ -113,11 +125,12 @@ export class MediaWriter {
 
   // Call when the timeline has grown, and regularly.
   writeSamples() {
-    // The source is open before its event, whose handler cannot set the duration during an append.
-    if (this.#source.readyState === 'closed' || this.#source.onsourceopen || this.#video.error) return;
+    if (this.#source.readyState === 'closed' || this.#video.error) return;
     if (this.#isClearing && !this.#isIdle) return;
     this.#isClearing = false;
-    if (this.#videoReader?.isInterrupted) return this.seekTo(this.position);
+    // Any update opens an ended source again, with the duration of its media. That would limit each seek.
+    if (this.#source.readyState === 'open' && this.#isIdle && this.#source.duration !== Infinity) this.#source.duration = Infinity;
+    if (this.#videoReader?.isInterrupted || (this.#videoReader?.isEvicted && !this.#video.paused)) return this.seekTo(this.position);
     const { position } = this;
     const isWaiting = this.isSeeking || this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA;
     const blockingFrame = this.#videoReader?.blockingFrame;
@@ -125,7 +138,8 @@ export class MediaWriter {
     const frameCount = isWaiting ? MAX_UNSHOWN_FRAME_COUNT : 1;
     if (blockingFrame && position > blockingFrame.time - frameCount * blockingFrame.duration) return this.seekTo(blockingFrame.time);
     const isPaused = this.#video.paused && this.#video.played.length > 0 && !this.isSeeking;
-    const endTime = isPaused ? 0 : Math.floor(position) + WRITE_DURATION;
+    if (!isPaused && this.#lacksWrittenMedia) return this.seekTo(this.#rewritePosition = position);
+    const endTime = isPaused ? 0 : Math.floor(position) + this.#computeWriteDuration();
     const requiredAudioTime = isWaiting || this.audioTime < position + MIN_AUDIO_DURATION ? position + FILLED_AUDIO_DURATION : 0;
     this.#applyPendingPosition();
     const videoEndTime = this.#pendingPosition !== null && this.#hasLeadIn && !this.#seeksAfterAppend ? -Infinity : endTime;
@@ -133,8 +147,21 @@ export class MediaWriter {
     if (this.#appendSamples(samples)) this.#maintainBuffers();
   }
 
+  // A ManagedMediaSource may evict any media at any time. An element need not stall there: Chromium's sound continues.
+  get #lacksWrittenMedia() {
+    const start = this.position + EVICTION_LOOKAHEAD;
+    return this.#isIdle && !this.isSeeking && Math.abs(this.position - this.#rewritePosition) > MIN_REWRITE_INTERVAL &&
+      this.hasWrittenUntil(start + MAX_HOLE_DURATION) &&
+      Object.values(this.#buffers).some((buffer) => !buffer.hasPendingSamples && !buffer.hasMediaWithin(start, start + MAX_HOLE_DURATION));
+  }
+
+  #computeWriteDuration() {
+    return Math.min(WRITE_DURATION, Math.max(MIN_WRITE_DURATION, this.#timeline.measureDuration(this.position, MAX_WRITE_SIZE)));
+  }
+
   get #hasWrittenAll() {
-    return (this.#videoReader?.isAtEnd ?? true) && (this.#audioReader?.isAtEnd ?? true);
+    return (this.#videoReader?.isAtEnd ?? true) && (this.#audioReader?.isAtEnd ?? true) &&
+      !Object.values(this.#buffers).some((buffer) => buffer.hasPendingSamples);
   }
 
   get #isIdle() {
@@ -148,12 +175,11 @@ export class MediaWriter {
   #appendSamples(samples) {
     const names = /** @type {const} */ (['video', 'audio']).filter((name) => samples[name]);
     const formats = { video: this.#videoReader?.format, audio: samples.audio?.[0]?.format ?? SILENCE_FORMAT };
-    const handlers = { handleIdle: () => this.writeSamples(), handleError: this.#handleError };
     for (const name of names) {
       try {
-        this.#buffers[name] ??= new TrackBuffer(this.#source, formats[name], handlers);
+        this.#buffers[name] ??= new TrackBuffer(this.#source, formats[name], this.#handlers[name]);
       } catch ({ message }) {
-        this.#handleError(`${name}: ${message}`);
+        this.#handlers[name].handleError(`${name}: ${message}`, this.position);
         return false;
       }
     }

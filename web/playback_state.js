@@ -18,6 +18,8 @@ const STREAM_STATES = {
   pool_full: ['Servers full', 'The servers have no room for another viewer. Playback will start when they do.'],
   ended: ['Ended', 'The stream has ended. The next one will play here.'],
   no_playlist: ['Waiting', 'No stream is available now. It will play here when one is.'],
+  no_stream_list: ['No connection', 'The servers that list the matches of this link do not answer, or this network blocks them. ' +
+                                    'A link that names one match may work. Retrying.'],
   playlist_refused: ['No connection', 'The server of this stream reports an error. Retrying.'],
   viewer_unresponsive: ['Not responding', '"braidcast watch" does not answer. It may be suspended.'],
   viewer_unreachable: ['Disconnected', '"braidcast watch" is not running, or cannot be reached. Playback will ' +
@@ -80,7 +82,9 @@ function describeUnplayableTrack(kind, cause) {
  */
 export function describePlayback(status, player) {
   const { unplayable_video: unplayableVideo, unplayable_audio: unplayableAudio, ...segment } = player.media;
-  const notice = unplayableAudio ? `No sound. ${describeUnplayableTrack('audio', unplayableAudio)}` : '';
+  const audioProblem = segment.has_audio_failed ? `The ${segment.audio_codec} audio is damaged, or this browser cannot decode it.`
+    : unplayableAudio && describeUnplayableTrack('audio', unplayableAudio);
+  const notice = audioProblem ? `No sound. ${audioProblem}` : '';
   /**
    * @param {string} label
    * @param {string} message
@@ -101,7 +105,7 @@ export function describePlayback(status, player) {
   }
   if (unplayableVideo || (unplayableAudio && !segment.video_codec)) {
     const cause = unplayableVideo || unplayableAudio;
-    const remedy = cause === 'scrambled' ? '' : ' Use another player, such as mpv, or encode H.264 and AAC.';
+    const remedy = cause === 'scrambled' ? '' : ' Use another player, such as mpv, or encode AAC and H.264 in 4:2:0 with 8 bits.';
     return describeState('Unsupported', describeUnplayableTrack(unplayableVideo ? 'video' : 'audio', cause) + remedy);
   }
   if (segment.hasSegment && !segment.video_codec && !segment.audio_codec) {

@@ -2,6 +2,8 @@
 
 // Segments reach the publisher with some jitter. All fans take the median of the same ones, and so agree.
 const INGEST_WINDOW = 8;
+// A segment that is later than all of those by this much follows a pause of the encoder, and not jitter.
+const MIN_PAUSE_DURATION = 0.5;
 const ARRIVAL_WINDOW = 3;
 const LAG_WINDOW = 30;
 // The share of the live delay that is left for the way from the encoder, for reordered pictures and for the display.
@@ -37,6 +39,9 @@ export class PresentationClock {
    */
   setLivePosition(now, position) {
     this.#offset = now - position;
+    this.#samples = [];
+    this.delay = 0;
+    this.rate = 1;
   }
 
   /**
@@ -46,11 +51,12 @@ export class PresentationClock {
    */
   recordSegment(now, { start, presentationTime, liveDelay, lag, isBreak, isPreroll }) {
     const ingestTime = presentationTime - liveDelay;
-    if (isBreak) for (const sample of this.#samples) sample.ingestOffset = NaN;
-    const age = isPreroll ? 0 : Math.min(now - ingestTime, liveDelay - MIN_RELEASE_LEAD);
-    this.#samples.push({ arrivalTime: now, ingestOffset: ingestTime - start, liveDelay, age, lag });
     /** @param {number} duration */
     const listSamples = (duration) => this.#samples.filter(({ arrivalTime }) => now - arrivalTime <= duration);
+    const followsPause = !listSamples(INGEST_WINDOW).some(({ ingestOffset }) => ingestOffset > ingestTime - start - MIN_PAUSE_DURATION);
+    if (isBreak || followsPause) for (const sample of this.#samples) sample.ingestOffset = NaN;
+    const age = isPreroll ? 0 : Math.min(now - ingestTime, liveDelay - MIN_RELEASE_LEAD);
+    this.#samples.push({ arrivalTime: now, ingestOffset: ingestTime - start, liveDelay, age, lag });
     this.#samples = listSamples(LAG_WINDOW);
     const [oldest] = listSamples(ARRIVAL_WINDOW);
     const slope = (oldest.liveDelay - liveDelay) / (now - oldest.arrivalTime);

@@ -37,12 +37,17 @@ export class VideoReader {
   }
 
   get isAtEnd() {
-    return !this.#frame.next;
+    return !this.#frame.next && !this.isEvicted;
+  }
+
+  // The timeline no longer has the next frame, as after a long pause.
+  get isEvicted() {
+    return this.#frame.isEvicted === true;
   }
 
   // The latest frame has turned out to last longer. A browser would take that for a break, and wait for a keyframe.
   get isInterrupted() {
-    return this.#previous !== null && this.#frame.duration > 2 * this.#previous.duration && !this.isAtEnd;
+    return this.#previous !== null && this.#frame.duration > 2 * this.#previous.duration && this.#frame.next !== undefined;
   }
 
   // The next frame, if it needs a lead-in. Only a seek keeps a browser from showing that, so reading stops before it.
@@ -55,7 +60,7 @@ export class VideoReader {
   readSamples(endTime) {
     /** @type {Sample[]} */
     const samples = [];
-    while (!this.isAtEnd && !this.isInterrupted && !this.blockingFrame && this.#frame.next.decode_time < endTime) {
+    while (this.#frame.next && !this.isInterrupted && !this.blockingFrame && this.#frame.next.decode_time < endTime) {
       const frame = this.#frame = this.#frame.next;
       if (frame.is_keyframe) this.#entry = frame.startsDecoder || !this.#previous ? frame : null;
       if (frame.lead_in && !this.#entry) this.hasOmittedLeadIn = true;
@@ -114,8 +119,9 @@ export class AudioReader {
     const samples = [];
     while (this.time < endTime && !this.isAtEnd) {
       const track = this.#selector.selectTrack(this.time);
-      const next = track && this.#findFrame(track.id);
-      if (!next && this.time >= requiredTime && this.#mayArrive(track)) break;
+      const isSuspended = this.#selector.findSuspension(this.time) !== undefined;
+      const next = track && !isSuspended ? this.#findFrame(track.id) : undefined;
+      if (!next && !isSuspended && this.time >= requiredTime && this.#mayArrive(track)) break;
       const maxDrift = this.#previous ? MAX_AUDIO_DRIFT : SILENCE.duration / 2;
       const isDue = next && next.time <= this.time + maxDrift && findMediaType(next.format);
       const { data, format, duration } = isDue ? next : SILENCE;

@@ -40,6 +40,7 @@ export function getRecordSize(header) {
 export function parseRecord(record, creationTime = performance.now()) {
   const dataOffset = RECORD_HEADER_SIZE + readSize(record, 0);
   const segment = JSON.parse(new TextDecoder().decode(record.subarray(RECORD_HEADER_SIZE, dataOffset)));
+  segment.size = record.length;
   const segmentFormats = segment.formats.map(internFormat);
   /** @param {number[]} range */
   const getData = ([start, end]) => record.subarray(dataOffset + start, dataOffset + end);

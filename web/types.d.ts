@@ -14,6 +14,7 @@ interface Segment {
   video_frames: Frame[];
   audio_tracks: AudioTrackSegment[];
   cues: SpliceCue[];
+  size: number; // Of the record, which each of its frames keeps in memory.
   program_time_ms?: number;
   live_delay_ms?: number;
   presentationTime?: number; // In milliseconds of performance.now. HLS has none.
@@ -36,6 +37,8 @@ interface Frame extends Sample {
   // MediaTimeline sets these.
   startsDecoder?: boolean;
   next?: Frame;
+  isEvicted?: boolean;
+  byteOffset?: number; // Of a keyframe's segment.
 }
 
 interface AudioTrackSegment {
@@ -71,7 +74,7 @@ type AudioTrackState = Omit<AudioTrackSegment, 'frames'> & { format?: TrackForma
 
 interface TimelineSegment {
   time: number;
-  size: number;
+  byteOffset: number; // The size of all earlier segments.
   tracks: AudioTrackState[];
   programTimeMs?: number;
 }
@@ -96,6 +99,7 @@ interface MediaDescription {
   audio_codec?: string;
   unplayable_video?: string;
   unplayable_audio?: string;
+  has_audio_failed?: boolean; // The browser's decoder keeps failing at `audio_codec`.
 }
 
 // This and the next two are from src/media/outputs/page_statistics.cpp.
@@ -118,7 +122,6 @@ interface SegmentStatistics {
 interface Statistics {
   state: string;
   error?: string;
-  token_expiry_s?: number;
   suggested_live_delay_ms?: number;
   played_count?: number;
   skipped_count?: number;

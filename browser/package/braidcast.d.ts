@@ -94,6 +94,8 @@ export interface PlayerEventDetails {
   played: { segment: number; size_bytes: number; sha256: string };
   skipped: { segment: number; reason: string; duration_ms: number };
   gap: { segment: number; min_duration_ms: number; max_duration_ms: number | null };
+  /** Playback has passed over media that the player had, and continues at `position_s`. */
+  jump: { position_s: number; duration_ms: number };
   /** Only with an automatic delay. */
   live_delay: { live_delay_ms: number };
   log: { message: string };

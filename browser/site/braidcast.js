@@ -9,8 +9,10 @@ import { OutageMonitor } from './outage_monitor.js';
 import { describePlayback, describeStreamState, findAccessDenial } from './playback_state.js';
 import { describePolicyViolation } from './policy_violation.js';
 import { parseRecord } from './segment_record.js';
+import { ServerClock } from './server_clock.js';
 import { SourceSelector } from './source_selector.js';
 import { TokenRenewer } from './token_renewer.js';
+import { ViewerCore } from './viewer_core.js';
 
 /** @typedef {import('../package/braidcast').PlayerApi} PlayerApi */
 /** @typedef {import('../package/braidcast').PlayerStatus} PlayerStatus */
@@ -32,14 +34,17 @@ async function compileModule() {
 }
 
 /**
- * A CDN origin serves a named stream in a directory of that name.
- * @param {string} defaultUrl
- * @param {string | undefined} stream
+ * Returns nothing if `token` is damaged, or does not cover `stream`.
+ * @param {WebAssembly.Module} module
+ * @param {string} token
+ * @param {string} [stream]
  */
-function getPlaylistUrl(defaultUrl, stream) {
-  const url = new URL(defaultUrl, location.href);
-  if (stream) url.pathname = url.pathname.replace(/[^/]*$/, (fileName) => `${stream}/${fileName}`);
-  return url.href;
+function findTokenClaims(module, token, stream) {
+  try {
+    return ViewerCore.readTokenClaims(module, token, stream);
+  } catch {
+    return undefined;
+  }
 }
 
 /** @param {string} message */
@@ -73,7 +78,16 @@ export class BraidcastPlayer extends EventTarget {
   #outageMonitor;
   #listeners = new ListenerSet();
   #tokenRenewer;
+  #serverClock = new ServerClock(new URL('./viewer.wasm', import.meta.url));
   #hasTokenExpired = false;
+  /** @type {TokenClaims | undefined} */
+  #claims; // Of the token in use, once they are needed.
+  /** @type {{token: string, claims: TokenClaims} | null} */
+  #renewal = null; // Its token is used once a seeder or the CDN has accepted it.
+  #viewerToken = ''; // It differs from the token in use while only the CDN has accepted that.
+  #isStreamAutomatic;
+  /** @type {Promise<WebAssembly.Module> | null} */
+  #modulePromise = null;
   /** @type {AudioPreference} */
   #audioPreference;
   /** @type {string | null} */
@@ -96,11 +110,12 @@ export class BraidcastPlayer extends EventTarget {
     if (typeof token !== 'string') throw new TypeError(`token has the type ${typeof token}; expected string`);
     this.#audioPreference = { language: audioLanguage };
     this.#tokenRenewer = fetchToken && new TokenRenewer(fetchToken, {
-      handleToken: (nextToken) => this.#listeners.isRemoved || this.renewToken(nextToken),
+      handleToken: (nextToken) => this.renewToken(nextToken),
       handleError: (error) => this.#dispatchDetail('renewal', { error }),
     });
     this.#statusTimer = setInterval(() => this.#reportStatus(), STATUS_INTERVAL_MS);
     this.#video = video;
+    this.#isStreamAutomatic = stream === undefined;
     this.#lastFrame = lastFrame;
     const hasWebTransport = 'WebTransport' in window && transport !== 'websocket';
     this.#options = { ...config, token, stream, omitsDigests, codecs: listSupportedCodecs(), hasWebTransport };
@@ -119,13 +134,14 @@ export class BraidcastPlayer extends EventTarget {
       this.#finalDescription = { label: 'Unsupported', message };
     }
     this.#attachSource();
+    if (fetchToken) this.#readClaims();
   }
 
   destroy() {
     clearInterval(this.#statusTimer);
     this.#listeners.removeListeners();
     this.#stopViewer();
-    this.#detachSource(false);
+    this.#detachSource();
   }
 
   get token() {
@@ -159,6 +175,7 @@ export class BraidcastPlayer extends EventTarget {
   }
 
   returnToLive() {
+    if (this.#isDestroyed) return;
     if (this.#livePlayer?.isReplaying || this.#video.paused) this.seekBehindLive(0);
     if (this.#video.paused && this.#video.readyState > 0) this.#video.play().catch(() => {});
   }
@@ -169,32 +186,91 @@ export class BraidcastPlayer extends EventTarget {
 
   /** @param {string} name */
   switchStream(name) {
-    if (name === this.#options.stream) return;
+    this.#isStreamAutomatic = false;
+    this.#selectStream(name);
+  }
+
+  /** @param {string} token */
+  renewToken(token) {
+    this.#loadModule().then((module) => this.#beginRenewal(module, `${token}`))
+      .catch(({ message }) => this.#dispatchDetail('renewal', { error: message }));
+  }
+
+  get #isDestroyed() {
+    return this.#listeners.isRemoved;
+  }
+
+  #loadModule() {
+    return this.#modulePromise ??= compileModule().catch((error) => {
+      this.#modulePromise = null;
+      throw error;
+    });
+  }
+
+  /** @param {string | undefined} name */
+  #resetStream(name) {
     this.#options.stream = name;
-    this.#detachSource(false);
+    this.#detachSource();
     this.#hasPlayed = false;
     this.#playedCountSinceDrop = Infinity;
     this.#gaps = new GapAccumulator();
+  }
+
+  /** @param {string} name */
+  #selectStream(name) {
+    if (name === this.#options.stream || this.#isDestroyed) return;
+    this.#resetStream(name);
     if (this.#status.state === 'failed') this.#startViewer();
     else if (this.#postCommand('switchStream', name)) ++this.#switchCount;
     if (this.#worker) this.#status.state = 'connecting';
     this.#attachSource();
   }
 
-  /** @param {string} token */
-  renewToken(token) {
-    if (this.#postCommand('renewToken', token)) return;
-    this.#applyToken(token);
-    if (this.#status.state === 'failed') this.#startViewer();
-    this.#attachSource();
-    this.#dispatchDetail('renewal', { error: '' });
+  async #readClaims() {
+    const module = await this.#loadModule().catch(() => {});
+    if (module) this.#claims ??= findTokenClaims(module, this.#options.token);
+    else setTimeout(() => this.#isDestroyed || this.#readClaims(), MODULE_RETRY_DELAY_MS * (1 + Math.random()));
   }
 
-  /** @param {string} token */
-  #applyToken(token) {
-    this.#hasTokenExpired = false;
-    this.#options.token = token;
-    this.#fallback?.setToken(token);
+  /**
+   * Throws if `token` cannot replace the one in use. A player that has stopped accepts other keys, and chooses its stream anew.
+   * @param {WebAssembly.Module} module
+   * @param {string} token
+   */
+  #beginRenewal(module, token) {
+    if (this.#isDestroyed) return;
+    const hasStopped = this.#status.state === 'failed';
+    const { stream = this.#hasPlayed ? '' : undefined } = this.#options;
+    const needsOtherStream = hasStopped && this.#isStreamAutomatic && !findTokenClaims(module, token, stream);
+    const claims = ViewerCore.readTokenClaims(module, token, needsOtherStream ? undefined : stream);
+    const { key_fingerprint: fingerprint } = findTokenClaims(module, this.#options.token) ?? claims;
+    if (claims.key_fingerprint !== fingerprint && !hasStopped) throw new Error('the new token was issued with other keys than the present one');
+    if (this.#status.state === 'unsupported') throw new Error('this browser cannot play the stream');
+    if (needsOtherStream) this.#resetStream(undefined);
+    this.#renewal = { token, claims };
+    if (hasStopped) this.#startViewer(token);
+    else this.#postCommand('renewToken', token);
+    this.#attachSource();
+    this.#fallback?.verifyToken(token);
+  }
+
+  /**
+   * Call with the verdict of a seeder or of the CDN. The first one counts.
+   * @param {string} token
+   * @param {string} error
+   */
+  #finishRenewal(token, error) {
+    if (token !== this.#renewal?.token) return;
+    const { claims } = this.#renewal;
+    this.#renewal = null;
+    this.#fallback?.verifyToken(undefined);
+    if (!error) {
+      this.#hasTokenExpired = false;
+      this.#options.token = token;
+      this.#claims = claims;
+      this.#fallback?.setToken(token);
+    }
+    this.#dispatchDetail('renewal', { error });
   }
 
   /** @param {PageConfig} config */
@@ -215,7 +291,9 @@ export class BraidcastPlayer extends EventTarget {
     return true;
   }
 
-  async #startViewer() {
+  /** @param {string} token */
+  async #startViewer(token = this.#options.token) {
+    this.#viewerToken = token;
     const worker = this.#worker = new Worker(new URL('./worker.js', import.meta.url));
     worker.onmessage = ({ data }) => this.#handleEvent(data);
     worker.onerror = ({ message }) => this.#handleError(message ?? 'worker.js did not load');
@@ -223,13 +301,14 @@ export class BraidcastPlayer extends EventTarget {
     this.#finalDescription = null;
     this.#switchCount = 0;
     while (worker === this.#worker) {
-      const result = await compileModule().catch((/** @type {Error} */ error) => error);
+      const result = await this.#loadModule().catch((/** @type {Error} */ error) => error);
       if (worker !== this.#worker) return;
       if (result instanceof WebAssembly.CompileError) return this.#handleError(result.message);
       if (!(result instanceof Error)) {
         this.#finalDescription = null;
         this.#options.module = result;
-        this.#postCommand('startViewer', this.#options);
+        this.#postCommand('startViewer', { ...this.#options, token });
+        if (this.#renewal) this.#postCommand('renewToken', this.#renewal.token);
         return;
       }
       this.#finalDescription = { label: 'Disconnected', message: `The player did not load: ${result.message}. Retrying.` };
@@ -266,22 +345,24 @@ export class BraidcastPlayer extends EventTarget {
       case 'error':
         return this.#handleError(detail.message);
       case 'renewal':
-        if (token) this.#applyToken(token);
-        break;
+        if (!detail.error) this.#viewerToken = token;
+        return this.#finishRenewal(token, detail.error);
       case 'skipped':
         this.#sourceSelector.recordSkip();
         break;
       case 'streams':
-        this.#selectFirstStream(this.streams = detail.streams);
+        this.streams = detail.streams;
+        this.#selectFirstStream(this.streams.filter((stream) => stream.is_live).map(({ name }) => name));
     }
     if (!this.#fallback || !STREAM_EVENT_TYPES.includes(type)) this.#dispatchDetail(type, detail);
   }
 
-  /** @param {StreamEntry[]} streams */
-  #selectFirstStream(streams) {
-    const liveNames = streams.filter((stream) => stream.is_live).map(({ name }) => name);
-    const isUnselected = this.#options.stream === undefined && !this.#hasPlayed;
-    if (isUnselected && liveNames.length > 0 && !liveNames.includes('')) this.switchStream(liveNames[0]);
+  /** @param {string[]} liveNames */
+  #selectFirstStream(liveNames) {
+    // A stream that was listed as live can have stopped before its first segment.
+    const hasPlayed = this.#hasPlayed || this.#livePlayer?.media.hasSegment;
+    const isUnselected = this.#isStreamAutomatic && !hasPlayed && !liveNames.includes(this.#options.stream ?? '');
+    if (isUnselected && liveNames.length > 0) this.#selectStream(liveNames[0]);
   }
 
   /**
@@ -321,12 +402,18 @@ export class BraidcastPlayer extends EventTarget {
       this.#attachSource();
       return this.#dispatchDetail('log', { message });
     }
-    this.#detachSource(false);
-    this.#hasTokenExpired = findAccessDenial(message) === 'expired_token';
-    this.#sourceSelector = new SourceSelector(performance.now());
     if (this.#hasPlayed) this.#gaps.addGap(0, Infinity); // For a viewer that a new token starts.
+    const newestToken = this.#renewal?.token ?? this.#options.token;
+    if (description.label === 'No access' && newestToken !== this.#viewerToken) {
+      if (!this.#fallback) this.#livePlayer.changeSource();
+      return void this.#startViewer(newestToken);
+    }
+    this.#detachSource();
+    this.#hasTokenExpired ||= findAccessDenial(message) === 'expired_token';
+    this.#sourceSelector = new SourceSelector(performance.now());
     this.#status = { state: 'failed', senders: [] };
     this.#finalDescription = description;
+    this.#finishRenewal(newestToken, message);
     this.#dispatchDetail('error', { message });
   }
 
@@ -335,14 +422,13 @@ export class BraidcastPlayer extends EventTarget {
    * @param {object} detail
    */
   #dispatchDetail(type, detail) {
-    this.dispatchEvent(new CustomEvent(type, { detail }));
+    if (!this.#isDestroyed) this.dispatchEvent(new CustomEvent(type, { detail }));
   }
 
   #reportStatus() {
     this.#sourceSelector.updateStatus(performance.now(), this.#status, this.#options.hls_url && !this.#livePlayer?.isPaused);
     this.#attachSource();
-    const { token_expiry_s: expiryTimeS, ...viewerStatus } = this.#status;
-    const status = this.#fallback ? { state: 'hls', transport: 'hls', senders: /** @type {SenderStatistics[]} */ ([]) } : viewerStatus;
+    const status = this.#fallback ? { state: 'hls', transport: 'hls', senders: /** @type {SenderStatistics[]} */ ([]) } : this.#status;
     const player = this.#livePlayer;
     this.#dispatchDetail('status', {
       ...status,
@@ -359,10 +445,10 @@ export class BraidcastPlayer extends EventTarget {
     this.#reportedTracks = tracksText;
     const programTimeMs = player?.isPlaying ? player.programTimeMs : null;
     if (programTimeMs !== null) this.#dispatchDetail('programtime', { program_time_ms: programTimeMs, position_s: this.#video.currentTime });
+    if (this.#isDestroyed) return;
     this.#tokenRenewer?.checkToken(performance.now(), {
-      // The device's clock may be wrong.
-      unixTimeMs: programTimeMs === null ? Date.now() : programTimeMs + 1000 * (player.delay ?? 0),
-      expiryTimeMs: 1000 * expiryTimeS,
+      unixTimeMs: this.#serverClock.readTimeMs(programTimeMs && programTimeMs + 1000 * (player.delay ?? player.timeBehindLive)),
+      expiryTimeMs: 1000 * this.#claims?.expiry_s,
       hasExpired: this.#hasTokenExpired || Boolean(this.#fallback?.hasTokenExpired),
     });
   }
@@ -378,32 +464,47 @@ export class BraidcastPlayer extends EventTarget {
     return isBlocked ? { label: 'Blocked', message: this.#policyViolation } : description;
   }
 
-  // Gives the element to the selected source, unless that has it.
+  // Lets the selected source feed the player, which keeps its media.
   #attachSource() {
-    const { hls_url: hlsUrl, stream, token } = this.#options;
-    if (this.#sourceSelector.source === 'hls' && !this.#fallback) {
-      this.#detachSource();
-      this.#startLivePlayer();
-      this.#fallback = new HlsFallback(this.#video, this.#livePlayer, { url: getPlaylistUrl(hlsUrl, stream), token, loadModule: compileModule });
-    } else if (this.#sourceSelector.source === 'viewer' && (!this.#livePlayer || this.#fallback) && this.#worker) {
-      this.#detachSource();
-      this.#startLivePlayer();
-    }
+    const usesHls = this.#sourceSelector.source === 'hls';
+    if (this.#isDestroyed || !(usesHls || this.#worker)) return;
+    if (!this.#livePlayer) this.#startLivePlayer();
+    if (usesHls === Boolean(this.#fallback)) return;
+    this.#livePlayer.changeSource();
+    this.#fallback?.destroy();
+    this.#fallback = usesHls ? this.#createFallback() : null;
+    this.#fallback?.verifyToken(this.#renewal?.token);
+  }
+
+  #createFallback() {
+    const { hls_url: defaultUrl, stream, token } = this.#options;
+    return new HlsFallback(this.#video, this.#livePlayer, { defaultUrl, stream, token, loadModule: () => this.#loadModule() }, {
+      handleStreams: (liveNames) => this.#selectFirstStream(liveNames),
+      handleRenewal: (nextToken, error) => {
+        // A CDN that checks nothing accepts an expired token too.
+        const hasExpired = this.#renewal?.claims.expiry_s > 0 && 1000 * this.#renewal.claims.expiry_s <= this.#serverClock.readTimeMs(null);
+        this.#finishRenewal(nextToken, error || (hasExpired ? 'the new token has expired' : ''));
+      },
+      releaseElement: () => {
+        this.#livePlayer.destroy(true);
+        this.#startLivePlayer();
+      },
+    });
   }
 
   #startLivePlayer() {
     this.#livePlayer = new LivePlayer(this.#video, {
       lastFrame: this.#lastFrame,
       handleStall: (duration) => this.#fallback || this.#postCommand('reportStall', 1000 * duration),
+      handleJump: (position, duration) => this.#dispatchDetail('jump', { position_s: position, duration_ms: Math.round(1000 * duration) }),
       handleCue: ({ time, ...cue }, programTimeMs) => this.#dispatchDetail('scte35', { ...cue, position_s: time, program_time_ms: programTimeMs }),
     });
     this.#livePlayer.setAudioPreference(this.#audioPreference);
     this.#livePlayer.captionTracks.selectChannel(this.#captionChannel);
   }
 
-  /** @param {boolean} keepsPicture Until the next source has one. */
-  #detachSource(keepsPicture = true) {
-    this.#livePlayer?.destroy(keepsPicture);
+  #detachSource() {
+    this.#livePlayer?.destroy();
     this.#fallback?.destroy();
     this.#livePlayer = this.#fallback = null;
   }

@@ -44,12 +44,13 @@ export class CdnAccess {
   /**
    * `denial` is the CDN's reason to refuse the token, as a state of describeStreamState.
    * @returns {Promise<{response: Response, denial?: string}>}
+   * @param {string} playlistUrl Of any stream at this CDN.
    * @param {RequestInit} options
    */
-  async fetchPlaylist(options) {
+  async fetchPlaylist(playlistUrl, options) {
     for (let isRepetition = false; ; isRepetition = true) {
       const hasCredential = this.#module !== null;
-      const url = this.authorizeUrl(this.#playlistUrl);
+      const url = this.authorizeUrl(playlistUrl);
       const response = await fetch(url, options);
       const challenge = /^Braidcast error=(\w+), time=(\d+)/.exec(response.headers.get('WWW-Authenticate') ?? '');
       if (response.status !== 401 || !challenge) return { response };

@@ -5,8 +5,9 @@ import { listSupportedCodecs } from './codecs.js';
 import { HlsLoader } from './hls_loader.js';
 import { parsePlaylist } from './hls_playlist.js';
 import { NativeHlsPlayer } from './native_hls_player.js';
-import { describePlayback, isAccessDenial } from './playback_state.js';
+import { describePlayback, describeStreamState, isAccessDenial } from './playback_state.js';
 import { makeTimeoutSignal } from './timeout_signal.js';
+import { ViewerCore } from './viewer_core.js';
 
 /** @typedef {{state: string, playlist?: Playlist}} PlaylistState */
 
@@ -18,9 +19,33 @@ const MAX_PLAYLIST_AGE_MS = 6000;
 // A playlist that differs from an older one than this may have stopped long ago. A hidden tab's timers can be that late.
 const MAX_RELOAD_INTERVAL_MS = 8000;
 
+/**
+ * A CDN origin serves a named stream in a directory of that name.
+ * @param {string} defaultUrl
+ * @param {string} stream
+ */
+function getPlaylistUrl(defaultUrl, stream) {
+  const url = new URL(defaultUrl, location.href);
+  if (stream) url.pathname = url.pathname.replace(/[^/]*$/, (fileName) => `${stream}/${fileName}`);
+  return url.href;
+}
+
+/**
+ * @param {CdnAccess} access
+ * @param {string} url
+ */
+function fetchPlaylist(access, url) {
+  return access.fetchPlaylist(url, { cache: 'no-store', signal: makeTimeoutSignal(PLAYLIST_TIMEOUT_MS) });
+}
+
 export class HlsFallback {
   #video;
-  #url;
+  #defaultUrl;
+  #stream;
+  #token;
+  /** @type {string | undefined} */
+  #nextToken;
+  #handlers;
   #access;
   #livePlayer;
   #loadModule;
@@ -37,12 +62,17 @@ export class HlsFallback {
   /**
    * @param {HTMLVideoElement} video
    * @param {import('./live_player.js').LivePlayer} livePlayer
-   * @param {{url: string, token: string, loadModule: () => Promise<WebAssembly.Module>}} options
+   * @param {{defaultUrl: string, stream?: string, token: string, loadModule: () => Promise<WebAssembly.Module>}} options
+   * @param {{handleStreams(liveNames: string[]): void, handleRenewal(token: string, error: string): void, releaseElement(): void}} handlers
+   * The first is called if `options.stream` is undefined and the token lacks the default stream. The last must end `livePlayer`.
    */
-  constructor(video, livePlayer, { url, token, loadModule }) {
+  constructor(video, livePlayer, { defaultUrl, stream, token, loadModule }, handlers) {
     this.#video = video;
-    this.#url = url;
-    this.#access = new CdnAccess(url, token, loadModule);
+    this.#defaultUrl = defaultUrl;
+    this.#stream = stream;
+    this.#token = token;
+    this.#handlers = handlers;
+    this.#access = new CdnAccess(defaultUrl, token, loadModule);
     this.#livePlayer = livePlayer;
     this.#loadModule = loadModule;
     this.#followPlaylist();
@@ -56,7 +86,12 @@ export class HlsFallback {
 
   /** @param {string} token */
   setToken(token) {
-    this.#access.setToken(token);
+    this.#access.setToken(this.#token = token);
+  }
+
+  /** @param {string | undefined} token `handleRenewal` gets the CDN's verdict on it, unless another call comes first. */
+  verifyToken(token) {
+    this.#nextToken = token;
   }
 
   get hasTokenExpired() {
@@ -75,7 +110,7 @@ export class HlsFallback {
   describePlayback(refineState) {
     if (this.#unsupportedCause) return { label: 'Unsupported', message: this.#unsupportedCause };
     const description = describePlayback({ state: refineState(this.#state) }, this.#player);
-    const hasStream = this.#state === 'playing' || this.#player.isPlaying;
+    const hasStream = this.#state === 'playing' || (this.#player.isPlaying && !this.#player.isReplaying);
     return { ...description, notice: hasStream ? `${description.notice} Playing over HLS, with a longer delay.`.trim() : '' };
   }
 
@@ -86,13 +121,16 @@ export class HlsFallback {
   async #followPlaylist() {
     if (listSupportedCodecs().length === 0) this.#selectNativePlayer('This browser cannot play the stream. Update it, or use another device.');
     for (; !this.#isDestroyed; await new Promise((resolve) => setTimeout(resolve, RELOAD_INTERVAL_MS))) {
+      if (this.#nextToken !== undefined) await this.#askAboutToken(this.#nextToken).catch(console.debug); // It asks again.
+      if (this.#isDestroyed) return;
       const { state, playlist } = await this.#reloadPlaylist().catch(() => /** @type {PlaylistState} */ ({ state: 'no_seeder' }));
       if (playlist?.unsupportedTag) this.#selectNativePlayer(`This browser cannot play an HLS playlist with ${playlist.unsupportedTag}.`);
       if (playlist && !this.#nativePlayer && !this.#unsupportedCause) this.#loader ??= await this.#createLoader();
       if (this.#isDestroyed) return;
       this.#state = state;
       // A browser's own player needs no CORS, unlike fetch. A playlist of variants never changes.
-      if (state === 'playing' || state === 'no_seeder' || playlist?.unsupportedTag) this.#nativePlayer?.ensurePlayback();
+      const mayPlay = this.#stream !== undefined && (state === 'playing' || state === 'no_seeder' || playlist?.unsupportedTag);
+      if (mayPlay) this.#nativePlayer?.ensurePlayback();
       if (playlist && !this.#nativePlayer) this.#loader?.followPlaylist(playlist, state === 'playing');
     }
   }
@@ -108,14 +146,64 @@ export class HlsFallback {
 
   /** @param {string} cause To show if the browser has no such player. */
   #selectNativePlayer(cause) {
-    if (this.#isDestroyed) return;
-    if (!this.#video.canPlayType('application/vnd.apple.mpegurl')) this.#unsupportedCause = cause;
-    else this.#nativePlayer ??= new NativeHlsPlayer(this.#video, () => this.#access.authorizeUrl(this.#url, FIXED_ADDRESS_LIFETIME_S));
+    if (this.#isDestroyed || this.#nativePlayer) return;
+    if (!this.#video.canPlayType('application/vnd.apple.mpegurl')) {
+      this.#unsupportedCause = cause;
+      return;
+    }
+    this.#handlers.releaseElement();
+    this.#nativePlayer = new NativeHlsPlayer(this.#video, () => (
+      this.#access.authorizeUrl(getPlaylistUrl(this.#defaultUrl, this.#stream), FIXED_ADDRESS_LIFETIME_S)));
+  }
+
+  /**
+   * Resolves to the stream's name, or else to those with which the streams of `token` begin.
+   * @param {string} token
+   */
+  async #listPrefixes(token) {
+    if (this.#stream !== undefined) return [this.#stream];
+    try {
+      const { covers_default_stream: coversDefault, prefixes } = ViewerCore.readTokenClaims(await this.#loadModule(), token);
+      return coversDefault ? [''] : prefixes;
+    } catch (error) {
+      if (error instanceof TypeError) throw error; // Of the network.
+      return ['']; // It cannot read the token, which is then for the CDN to judge.
+    }
+  }
+
+  /** @param {string} token */
+  async #askAboutToken(token) {
+    const url = getPlaylistUrl(this.#defaultUrl, (await this.#listPrefixes(token))[0]);
+    const { response, denial } = await fetchPlaylist(new CdnAccess(this.#defaultUrl, token, this.#loadModule), url);
+    // A CDN checks the credential before it looks for the playlist.
+    const hasVerdict = isAccessDenial(denial) || response.ok || response.status === 404 || response.status === 503;
+    if (hasVerdict && !this.#isDestroyed) this.#handlers.handleRenewal(token, denial ? describeStreamState(denial).message : '');
+  }
+
+  /**
+   * In place of a playlist that it lacks, a CDN origin names the live streams below that directory.
+   * @param {string[]} prefixes
+   * @returns {Promise<PlaylistState>}
+   */
+  async #findLiveStreams(prefixes) {
+    let state = 'no_stream_list';
+    for (const prefix of prefixes) {
+      const { response, denial } = await fetchPlaylist(this.#access, getPlaylistUrl(this.#defaultUrl, prefix));
+      if (isAccessDenial(denial)) return { state: denial };
+      const text = await response.text();
+      const names = response.ok ? [prefix] : /^Live streams:(.*)/m.exec(text)?.[1].split(' ').filter(Boolean);
+      if (names) state = 'no_playlist';
+      if (names?.length > 0 && !this.#isDestroyed) this.#handlers.handleStreams(names);
+    }
+    return { state };
   }
 
   /** @returns {Promise<PlaylistState>} */
   async #reloadPlaylist() {
-    const { response, denial } = await this.#access.fetchPlaylist({ cache: 'no-store', signal: makeTimeoutSignal(PLAYLIST_TIMEOUT_MS) });
+    const prefixes = await this.#listPrefixes(this.#token);
+    if (prefixes[0] === '') this.#stream = '';
+    if (this.#stream === undefined) return this.#findLiveStreams(prefixes);
+    const { response, denial } = await fetchPlaylist(this.#access, getPlaylistUrl(this.#defaultUrl, this.#stream));
     if (isAccessDenial(denial)) return { state: denial };
     if (response.status === 503) return { state: this.#latest.hasAdvanced ? 'source_stopped' : 'no_playlist' };
     if (!response.ok) return { state: 'playlist_refused' };

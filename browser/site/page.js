@@ -7,6 +7,9 @@ const RETRY_DELAY_MS = 3000;
 const RENEWAL_TIMEOUT_MS = 10_000;
 
 const video = document.querySelector('video');
+// It survives a reload as the history entry's state. In the query, it would make each new link another page.
+/** @type {{stream?: string}} */
+const fanChoice = { stream: history.state?.stream };
 
 /** @param {PlaybackDescription} status */
 function renderStatus({ label, message, notice }) {
@@ -26,9 +29,12 @@ async function fetchConfig() {
   return response.json();
 }
 
-/** @param {string} url */
-async function fetchNextToken(url) {
-  const response = await fetch(url, { method: 'POST', body: readLinkToken(), signal: makeTimeoutSignal(RENEWAL_TIMEOUT_MS) });
+/**
+ * @param {string} url
+ * @param {string} token
+ */
+async function fetchNextToken(url, token) {
+  const response = await fetch(url, { method: 'POST', body: token, signal: makeTimeoutSignal(RENEWAL_TIMEOUT_MS) });
   if (!response.ok) throw new Error(`the renewal address has HTTP status ${response.status}`);
   return (await response.text()).trim();
 }
@@ -45,7 +51,7 @@ function followLink(player) {
   });
   player.addEventListener('renewal', (event) => {
     // The link may be for other keys or streams.
-    if (!(/** @type {CustomEvent} */ (event).detail.error)) history.replaceState(null, '', `#${player.token}`);
+    if (!(/** @type {CustomEvent} */ (event).detail.error)) history.replaceState(fanChoice, '', `#${player.token}`);
     else if (isNewLink) location.reload();
     isNewLink = false;
   });
@@ -58,10 +64,11 @@ async function startPlayer() {
     setTimeout(() => location.reload(), RETRY_DELAY_MS);
     throw new Error('its scripts did not load');
   }
+  /** @type {import('./braidcast.js').BraidcastPlayer} */
   const player = new playerModule.BraidcastPlayer(video, {
     token: readLinkToken(),
-    fetchToken: config.renewal_url ? () => fetchNextToken(config.renewal_url) : undefined,
-    stream: new URLSearchParams(location.search).get('stream') ?? undefined,
+    fetchToken: config.renewal_url ? () => fetchNextToken(config.renewal_url, player.token) : undefined,
+    stream: fanChoice.stream ?? new URLSearchParams(location.search).get('stream') ?? undefined,
     transport: new URLSearchParams(location.search).get('transport') === 'websocket' ? 'websocket' : undefined,
     omitsDigests: true,
     config,
@@ -71,8 +78,8 @@ async function startPlayer() {
   const controls = new PlayerControls(video, player);
   const menu = new StreamMenu(document.getElementById('streams'), (name) => {
     const url = new URL(location.href);
-    url.searchParams.set('stream', name);
-    history.replaceState(null, '', url.href); // A reload keeps the stream.
+    url.searchParams.delete('stream');
+    history.replaceState(Object.assign(fanChoice, { stream: name }), '', url.href);
     player.switchStream(name);
   });
   /**

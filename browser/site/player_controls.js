@@ -62,7 +62,7 @@ export class PlayerControls {
     this.#fullscreen = new FullscreenControl(getElement('player'), video);
     /** @type {[string, string[], () => void][]} */
     const commands = [
-      ['unmute', ['m'], () => (video.muted = !video.muted)],
+      ['unmute', ['m'], () => this.#toggleSound()],
       ['pause', [' ', 'k'], () => (video.paused ? video.play().catch(() => {}) : player.pausePlayback())],
       ['back', ['ArrowLeft', 'j'], () => this.#seekBehindLive(this.#timeBehindLive + SKIP_DURATION_S)],
       ['', ['ArrowRight'], () => this.#seekBehindLive(this.#timeBehindLive - SKIP_DURATION_S)],
@@ -70,13 +70,23 @@ export class PlayerControls {
       ['fullscreen', ['f'], () => this.#fullscreen.toggleFullscreen()],
     ];
     for (const [id, , runCommand] of commands) if (id) getElement(id).addEventListener('click', runCommand);
-    // Elsewhere, these keys scroll the page or move a television's focus.
-    video.addEventListener('keydown', (event) => {
-      const command = commands.find(([, keys]) => keys.includes(event.key));
-      if (!command || event.ctrlKey || event.altKey || event.metaKey) return;
+    // A button that keeps the focus after a click would take the keys. Only a keyboard's click has no `detail`.
+    getElement('panel').addEventListener('click', ({ target, detail }) => {
+      const button = /** @type {Element} */ (target).closest('button');
+      if (button && (detail > 0 || button.id === 'fullscreen')) video.focus({ preventScroll: true });
+    });
+    getElement('player').addEventListener('keydown', (event) => {
+      const key = event.key.length === 1 ? event.key.toLowerCase() : event.key;
+      const command = commands.find(([, keys]) => keys.includes(key));
+      // On a control, Space and the arrows operate it or move a television's focus.
+      const isFree = event.target === video || (/^[a-z]$/.test(key) && !(event.target instanceof HTMLSelectElement));
+      if (!command || !isFree || event.ctrlKey || event.altKey || event.metaKey) return;
       event.preventDefault();
       command[2]();
     });
+    const volume = getElement('volume');
+    volume.addEventListener('input', () => Object.assign(video, { volume: volume.valueAsNumber / 100, muted: volume.valueAsNumber === 0 }));
+    video.addEventListener('volumechange', () => (volume.valueAsNumber = video.muted ? 0 : 100 * video.volume));
     const slider = getElement('position');
     slider.addEventListener('input', () => (this.#isDragging = true));
     slider.addEventListener('change', () => this.#seekBehindLive(-slider.valueAsNumber));
@@ -94,7 +104,8 @@ export class PlayerControls {
   renderStatus({ label, delay_s: delay, behind_live_s: timeBehindLive, replay_duration_s: replayDuration, is_replaying: isReplaying }) {
     const { muted, paused } = this.#video;
     const isBehind = isReplaying || label === 'Paused';
-    this.#timeBehindLive = isBehind ? timeBehindLive : 0;
+    this.#timeBehindLive = label !== 'Live' ? timeBehindLive : 0;
+    const sliderDuration = isBehind ? timeBehindLive : 0;
     setText(getElement('unmute'), muted ? 'Turn on sound' : 'Mute');
     getElement('unmute').classList.toggle('prominent', muted);
     setAttribute(getElement('pause'), 'aria-label', paused ? 'Play' : 'Pause');
@@ -106,9 +117,9 @@ export class PlayerControls {
     const step = Number(slider.step);
     if (!this.#isDragging) {
       setAttribute(slider, 'min', -step * Math.floor(replayDuration / step));
-      if (Math.abs(slider.valueAsNumber + this.#timeBehindLive) >= step / 2) slider.valueAsNumber = -this.#timeBehindLive;
+      if (Math.abs(slider.valueAsNumber + sliderDuration) >= step / 2) slider.valueAsNumber = -sliderDuration;
     }
-    const shownDuration = this.#isDragging ? -slider.valueAsNumber : Math.round(this.#timeBehindLive);
+    const shownDuration = this.#isDragging ? -slider.valueAsNumber : Math.round(sliderDuration);
     const liveText = label === 'Live' && delay !== null ? `Delay ${delay.toFixed(0)} s` : '';
     const text = shownDuration > 0 ? `${shownDuration} s behind` : liveText;
     setText(getElement('delay'), text);
@@ -125,6 +136,11 @@ export class PlayerControls {
       { value: CAPTIONS_OFF, text: 'Off', isSelected: !captions.some((track) => track.is_selected) },
       ...captions.map(({ id, is_selected: isSelected }) => ({ value: id, text: captions.length > 1 ? id : 'On', isSelected })),
     ]);
+  }
+
+  #toggleSound() {
+    this.#video.muted = !this.#video.muted;
+    if (this.#video.volume === 0) this.#video.volume = 1;
   }
 
   /** @param {number} duration */

@@ -10,7 +10,8 @@ export class TokenRenewer {
   #fetchToken;
   #handlers;
   #expiryTimeMs = 0;
-  #leadMs = 0;
+  #maxLeadMs = 0;
+  #startTime = 0; // Since when it knows `#expiryTimeMs`.
   #retryTime = -Infinity;
   #retryDelayMs = MIN_RETRY_DELAY_MS;
 
@@ -31,12 +32,16 @@ export class TokenRenewer {
   async checkToken(now, { unixTimeMs, expiryTimeMs, hasExpired }) {
     if (expiryTimeMs && expiryTimeMs !== this.#expiryTimeMs) {
       this.#expiryTimeMs = expiryTimeMs;
-      this.#leadMs = Math.min(MIN_LEAD_MS + Math.random() * (MAX_LEAD_MS - MIN_LEAD_MS), (expiryTimeMs - unixTimeMs) / 2);
+      this.#maxLeadMs = MIN_LEAD_MS + Math.random() * (MAX_LEAD_MS - MIN_LEAD_MS);
+      this.#startTime = now;
     }
-    const isDue = hasExpired || (expiryTimeMs && unixTimeMs >= expiryTimeMs - this.#leadMs);
+    // Nothing that depends on `unixTimeMs` is stored, since a later call may correct it.
+    const remainingMs = expiryTimeMs ? expiryTimeMs - unixTimeMs : Infinity;
+    const isDue = hasExpired || remainingMs <= Math.min(this.#maxLeadMs, now - this.#startTime);
     if (!isDue) this.#retryDelayMs = MIN_RETRY_DELAY_MS;
     if (!isDue || now < this.#retryTime) return;
-    this.#retryTime = now + this.#retryDelayMs * (1 + Math.random());
+    const maxDelayMs = remainingMs > 0 && !hasExpired ? Math.max(MIN_RETRY_DELAY_MS, remainingMs / 4) : Infinity;
+    this.#retryTime = now + Math.min(this.#retryDelayMs, maxDelayMs) * (1 + Math.random());
     this.#retryDelayMs = Math.min(2 * this.#retryDelayMs, MAX_RETRY_DELAY_MS);
     try {
       const token = await this.#fetchToken();

@@ -149,6 +149,21 @@ export class ViewerCore {
     this.#exports.deriveCdnCredential(expiryTimeS);
   }
 
+  /**
+   * Throws if `token` is damaged, or does not cover `stream`. An error ends an instance of `module`, so this has its own.
+   * @param {WebAssembly.Module} module
+   * @param {string} token
+   * @param {string} [stream]
+   * @returns {TokenClaims}
+   */
+  static readTokenClaims(module, token, stream) {
+    let claims;
+    const core = new ViewerCore(module, { handleEvent: (event) => (claims = event) });
+    core.#writeInput(encoder.encode(JSON.stringify({ token, stream })));
+    core.#exports.readTokenClaims();
+    return claims;
+  }
+
   /** @param {Uint8Array} bytes */
   #writeInput(bytes) {
     const pointer = this.#exports.resizeInput(bytes.length);

@@ -30,7 +30,8 @@ function handleEvent({ isIsolated, ...event }) {
     network.updateContact(isIsolated);
     event.transport = network.transport;
   }
-  if (event.type === 'renewal' && !event.error) event.token = options.token = nextToken;
+  if (event.type === 'renewal') event.token = nextToken;
+  if (event.type === 'renewal' && !event.error) options.token = nextToken;
   postMessage({ ...event, postTime: Date.now(), switchCount }, [event.record.buffer]);
 }
 
@@ -66,9 +67,10 @@ const COMMANDS = {
       trialCore.renewToken(token);
       trialCore.stopViewer();
     } catch ({ message }) {
-      return postMessage({ type: 'renewal', error: message });
+      return postMessage({ type: 'renewal', token, error: message });
     }
-    core.renewToken(nextToken = token);
+    core.renewToken(token);
+    nextToken = token;
   },
   /** @param {number} durationMs */
   reportStall(durationMs) {

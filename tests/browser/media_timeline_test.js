@@ -15,6 +15,7 @@ function makeSegment(time, { tracks = ['mp4a.40.2'], audioLag = 0, frameSize = 1
     { time: start + index * duration, decode_time: start + index * duration, duration, ...makeFields(index) }));
   return {
     start_time: time,
+    size: 25 * frameSize,
     video_frames_before_break: [],
     video_frames: makeFrames(25, 0.04, time, (index) => ({ format: VIDEO_FORMAT, is_keyframe: index === 0, data: { length: frameSize } })),
     audio_tracks: tracks.map((codec, id) => ({
@@ -93,4 +94,75 @@ test('no lead-in lies within a second of position 0, where Chromium would show i
     assert.ok(keyframes[0].time < 1.6 && keyframes.length >= 3);
     for (const keyframe of keyframes.filter((frame) => frame.lead_in)) assert.ok(new VideoReader(keyframe).readSamples(Infinity)[0].time >= 1);
   }
+});
+
+function countLinkedFrames(frame) {
+  let count = 0;
+  for (; frame; frame = frame.next) ++count;
+  return count;
+}
+
+test('a frame that a reader has kept links to no later ones after its eviction', () => {
+  const segments = Array.from({ length: 200 }, (_, time) => makeSegment(time));
+  const timeline = makeTimeline(segments.slice(0, 2));
+  const reader = new VideoReader(timeline.findKeyframe(0));
+  reader.readSamples(Infinity);
+  for (const segment of segments.slice(2)) timeline.appendSegment(segment);
+  for (const { video_frames: frames, audio_tracks: [track] } of segments.slice(0, 130)) {
+    assert.deepEqual([frames[0], frames[24], track.frames[0]].map(countLinkedFrames), [1, 1, 1]);
+  }
+  assert.ok(reader.isEvicted && !reader.isAtEnd);
+  assertNoHoles(new VideoReader(timeline.findKeyframe(timeline.start)).readSamples(Infinity), 200);
+});
+
+test('100 MB bound audio alone, and video with any keyframe interval, which a live reader gets whole', () => {
+  const audio = makeTimeline(Array.from({ length: 100 }, (_, time) => makeSegment(time, { video_frames: [], size: 4e6 })));
+  assert.equal(Math.round(audio.end - audio.start), 25);
+  for (const keyframeInterval of [7, 24, 40, 1000]) {
+    const timeline = new MediaTimeline();
+    const samples = [];
+    let reader;
+    for (let time = 0; time < 200; ++time) {
+      const segment = makeSegment(time, { size: 4e6 });
+      segment.video_frames[0].is_keyframe = time % keyframeInterval === 0;
+      timeline.appendSegment(segment);
+      samples.push(...(reader ??= new VideoReader(timeline.keyframes[0])).readSamples(Infinity));
+      assert.ok(countLinkedFrames(timeline.keyframes[0]) <= 25 * 25 + 1 && timeline.keyframes[0].time <= timeline.start + 1e-6);
+    }
+    assertNoHoles(samples, 200);
+  }
+});
+
+test('an audio failure silences only its own interval of its own track', () => {
+  const timeline = makeTimeline(Array.from({ length: 60 }, (_, time) => makeSegment(time, { tracks: ['mp4a.40.2', 'mp4a.40.2'] })));
+  const selector = new AudioSelector(timeline);
+  const listSources = (positions) => listAudioSources(new AudioReader(timeline, selector, 0).readSamples(Infinity, 0), positions);
+  for (const position of [8, 15, 23, 37]) selector.suspendAudio(position);
+  assert.deepEqual(listSources([2, 7.5, 8.2, 8.6, 37.2, 37.6]), [0, 0, 'silence', 0, 'silence', 0]);
+  assert.deepEqual(selector.describeAudio(37.2), { audio_codec: 'mp4a.40.2' });
+  selector.preference = { language: 'spa' };
+  assert.deepEqual(listSources([8.2]), [1]);
+});
+
+test('audio that keeps failing is reported, and tried again every 8 s', () => {
+  const selector = new AudioSelector(makeTimeline(Array.from({ length: 60 }, (_, time) => makeSegment(time))));
+  let position = 1;
+  for (let count = 0; position < 50; ++count) {
+    selector.suspendAudio(position);
+    const { end } = selector.findSuspension(position);
+    assert.ok(end - position <= 8 && count < 10);
+    position = end;
+  }
+  assert.equal(selector.describeAudio(20).has_audio_failed, true);
+});
+
+test('a pending cue outlasts a skip, and not a restart of the encoder', () => {
+  const listCueTimes = (nextTime, nextProgramTimeS) => makeTimeline([
+    makeSegment(100, { program_time_ms: 0, cues: [{ time: 102, data: [1] }, { time: 130, data: [2] }] }),
+    makeSegment(nextTime, { program_time_ms: 1000 * nextProgramTimeS, is_break: true, cues: nextTime > 100 ? [{ time: 130, data: [2] }] : [] }),
+  ]).cues.map(({ time }) => Math.round(time));
+  assert.deepEqual(listCueTimes(103, 3), [1, 28]);
+  assert.deepEqual(listCueTimes(120, 20), [1, 11]);
+  assert.deepEqual(listCueTimes(1, 3), []);
+  assert.deepEqual(listCueTimes(120, 3), [11]);
 });

@@ -54,3 +54,16 @@ test('segments that arrive just in time get a margin for the longest audio lag, 
   const ticks = simulatePlayback({ getAge: () => 3.8, getLag: (index) => [0.1, 0.35, 0.2][index % 3] }).filter(({ now }) => now > 12);
   assert.ok(ticks.every(({ delay, rate }) => delay > 3.8 + 0.35 && delay < 4.4 && rate === 1));
 });
+
+test('the live position follows a pause of the encoder at its first segment, and not an input that comes in bursts', () => {
+  const listLiveDelays = (getIngestTime) => {
+    const clock = new PresentationClock();
+    return Array.from({ length: 30 }, (_, start) => {
+      const now = getIngestTime(start) + 1.1;
+      clock.recordSegment(now, { start, presentationTime: getIngestTime(start) + 4, liveDelay: 4, lag: 0.2, isBreak: start === 0, isPreroll: false });
+      return Math.round(now - clock.getLivePosition(now));
+    }).slice(19, 23);
+  };
+  assert.deepEqual(listLiveDelays((start) => start + (start >= 20 ? 4 : 0)), [4, 8, 8, 8]);
+  assert.deepEqual(listLiveDelays((start) => start + (start % 4 === 0 ? 1 : 0)), [4, 4, 4, 4]);
+});

@@ -1,13 +1,17 @@
 """The page's HLS fallback behind the nginx configuration of docs/cdn.md that checks fans' links."""
 import base64
+import functools
 import re
+import time
 import types
 import urllib.parse
 
 import pytest
 
+from browser_site import SiteHandler
 from players import read_cdn_configuration, start_nginx, start_player, start_server_viewer
-from processes import allocate_address, fetch_url, run_braidcast, wait_until
+from processes import BRAIDCAST, allocate_address, fetch_url, run_braidcast, wait_until
+from test_page_streams import WIDTHS, issue_token_text, start_streams
 from tokens import issue_token, revoke_tokens
 
 SECRET = "0123456789abcdef0123456789abcdef"
@@ -19,17 +23,22 @@ DEVICE_SCRIPT = """
     Date.now = () => readDate() + dateOffsetMs;"""
 
 
-@pytest.fixture
-def cdn(deployment, publisher):
+def start_cdn(deployment, start_origin):
     secret_path, log_path = deployment.directory / "cdn.secret", deployment.directory / "cdn.log"
     secret_path.write_text(SECRET)
     origin_address, cdn_address = allocate_address(), allocate_address()
-    origin = start_server_viewer(deployment, "--cdn-origin", origin_address, "--cdn-secret-file", secret_path)
+    origin = start_origin("--cdn-origin", origin_address, "--cdn-secret-file", secret_path)
     # The preferred origin is down.
     configuration = read_cdn_configuration(1, [allocate_address(), origin_address], SECRET, cdn_address)
     start_nginx(deployment, configuration.replace("listen", f"access_log {log_path}; listen"), f"http://{cdn_address}/")
-    origin.wait_for_events("played", 9)
-    return types.SimpleNamespace(url=f"http://{cdn_address}/stream.m3u8", log_path=log_path)
+    return types.SimpleNamespace(url=f"http://{cdn_address}/stream.m3u8", log_path=log_path, origin=origin)
+
+
+@pytest.fixture
+def cdn(deployment, publisher):
+    instance = start_cdn(deployment, functools.partial(start_server_viewer, deployment))
+    instance.origin.wait_for_events("played", 9)
+    return instance
 
 
 def wait_for_denial(browser, cause):
@@ -62,6 +71,46 @@ def test_page_plays_over_hls_only_while_its_token_is_valid(deployment, site, cdn
         browser.get(f"{site.url}#{link_token}")
         wait_for_denial(browser, cause)
     assert '" 200 ' not in cdn.log_path.read_text()[len(log):]
+
+
+@pytest.mark.parametrize("device_script", [DEVICE_SCRIPT, ""], ids=["without_viewer", "isolated_viewer"])
+def test_page_renews_over_hls_before_the_expiry_and_only_to_a_valid_token(deployment, site, cdn, browser, monkeypatch,
+                                                                          device_script):
+    next_token, revoked_token = (issue_token(deployment, name).read_text().strip() for name in ("next", "revoked"))
+    assert revoke_tokens(deployment, deployment.get_seeder_addresses(), revoked_token).returncode == 0
+    answers, request_times_s = ["<!doctype html>", revoked_token], []
+
+    def renew_token(handler):
+        assert handler.rfile.read(int(handler.headers["Content-Length"])).decode() == token
+        request_times_s.append(time.time())
+        handler.send_response(200)
+        handler.end_headers()
+        handler.wfile.write((answers.pop(0) if answers else next_token).encode())
+
+    monkeypatch.setattr(SiteHandler, "do_POST", renew_token)
+    site.write_config(allocate_address(), "--hls-url", cdn.url, "--renewal-url", "/renew")
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": device_script})
+    expiry_time_s = time.time() + 24
+    token = issue_token_text(deployment, "--expires-in-s", 24)
+    browser.get(f"{site.url}#{token}")
+    wait_until(lambda: not browser.current_url.endswith(token), "a renewal", 60)
+    assert browser.current_url.endswith(next_token) and request_times_s[0] < expiry_time_s
+    browser.wait_for_state("Live")
+
+
+def test_page_finds_a_live_stream_of_its_token_over_hls(deployment, site, browser):
+    first_address = allocate_address()
+    for address in first_address, allocate_address(), allocate_address():
+        deployment.start_seeder("--peers", first_address, address=address)
+    cdn = start_cdn(deployment, lambda *arguments: deployment.start_process("origin", [
+        BRAIDCAST, "watch", "--token-file", deployment.token_path, "--seeders", first_address, "--streams", "*",
+        *arguments]))
+    start_streams(deployment)
+    site.write_config(allocate_address(), "--hls-url", cdn.url)
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": DEVICE_SCRIPT})
+    browser.get(f"{site.url}#{issue_token_text(deployment, '--streams', 'league')}")
+    wait_until(lambda: browser.read_video_property("videoWidth") in (WIDTHS["league/a"], WIDTHS["league/b"]),
+               "a picture of the league", 60)
 
 
 def test_other_player_needs_a_current_credential_for_the_playlist_and_its_media(deployment, cdn):

@@ -100,8 +100,11 @@ def test_fan_on_a_phone_chooses_tracks_replays_30_s_and_returns(site, match_publ
 def test_keyboard_reaches_each_control_and_a_pause_keeps_the_position(site, match_publisher, browser):
     open_page(site, browser)
     wait_until(lambda: len(browser.read_texts("#captions option")) == 2, "the captions' menu")
+    wait_until(lambda: browser.read_texts("#streams button"), "the stream's button")
     assert [press_keys(browser, Keys.TAB) for _ in range(2)] == ["VIDEO", "unmute"]
     assert press_keys(browser, Keys.ENTER) == "unmute" and not browser.read_video_property("muted")
+    assert press_keys(browser, Keys.TAB, Keys.LEFT, Keys.LEFT) == "volume"
+    assert browser.read_video_property("volume") == pytest.approx(0.9)
     assert press_keys(browser, Keys.TAB, Keys.SPACE) == "pause"
     browser.wait_for_state("Paused")
     position_s = browser.read_video_property("currentTime")
@@ -112,7 +115,7 @@ def test_keyboard_reaches_each_control_and_a_pause_keeps_the_position(site, matc
     assert [press_keys(browser, Keys.TAB) for _ in range(4)] == ["back", "fullscreen", "position", "live"]
     press_keys(browser, Keys.ENTER)
     browser.wait_for_state("Live")
-    assert press_keys(browser, Keys.TAB, Keys.DOWN) == "audio"
+    assert [press_keys(browser, Keys.TAB), press_keys(browser, Keys.TAB, Keys.DOWN)] == ["BUTTON", "audio"]
     wait_until(lambda: measure_audio_rate(browser) < 1000, "the silent commentary")
     assert press_keys(browser, Keys.TAB, Keys.DOWN) == "captions"
     read_caption_number(browser)
@@ -121,8 +124,15 @@ def test_keyboard_reaches_each_control_and_a_pause_keeps_the_position(site, matc
     press_keys(browser, "f", Keys.LEFT)
     browser.wait_for_state("Replay")
     assert browser.execute_script("return document.fullscreenElement.contains(document.querySelector('#live'))")
-    press_keys(browser, "l")
+    press_keys(browser, "l", "f")
     browser.wait_for_state("Live")
+
+    wait_until(lambda: browser.execute_script("return !document.fullscreenElement"), "the end of full screen")
+    browser.find_element("id", "fullscreen").click()
+    wait_until(lambda: browser.execute_script("return !!document.fullscreenElement"), "full screen")
+    press_keys(browser, "M", Keys.SPACE)
+    browser.wait_for_state("Paused")
+    assert browser.read_video_property("muted && !!document.fullscreenElement")
 
 
 def test_page_holds_its_delay_at_a_constant_rate_and_reports_cues_at_their_pictures(site, match_publisher, browser):
@@ -144,6 +154,21 @@ def test_page_holds_its_delay_at_a_constant_rate_and_reports_cues_at_their_pictu
         assert (cue["command_type"], cue["is_out_of_network"], cue["duration_s"]) == (5, True, 2)
         assert 0 <= cue["lateness"] < 0.25
         assert cue["program_time_ms"] - start_time_ms == pytest.approx(1000 * CUE_INTERVAL_S * cue["event_id"], abs=250)
+
+
+def test_player_that_is_destroyed_at_a_cue_leaves_the_element_to_the_page(site, match_publisher, browser):
+    browser.get(site.url + "page.css")
+    browser.execute_async_script(EMBED_SCRIPT, site.deployment.token_path.read_text().strip())
+    assert browser.execute_async_script("""player.addEventListener('scte35', () => {
+        const token = player.token;
+        player.destroy();
+        const video = Object.assign(document.querySelector('video'), { src: 'advertisement.mp4' });
+        let eventCount = 0;
+        for (const type of ['status', 'played', 'renewal']) player.addEventListener(type, () => ++eventCount);
+        player.renewToken(token);
+        player.switchStream('other');
+        setTimeout(() => arguments[0]([video.getAttribute('src'), eventCount]), 1000);
+      });""") == ["advertisement.mp4", 0]
 
 
 def test_ticket_is_renewed_by_a_new_link_and_by_the_backend(deployment, site, match_publisher, browser, monkeypatch):

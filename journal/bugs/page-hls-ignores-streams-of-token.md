@@ -1,0 +1,11 @@
+# Over HLS, a link for named streams opened the default stream
+
+Found by an independent test (`hls_fallback_ignores_streams_of_ticket`). The page then called a valid link invalid.
+
+**Cause.** Only seeders listed streams.
+
+**Fix.** The page asks for the playlist in the directory of each prefix of its token. An origin's 503 there names the live streams below it.
+A new path would have needed a change to every CDN's configuration, and a redirect loses the credential. The root names none, because tokens
+for the default stream alone may read it.
+
+**Test.** `test_page_finds_a_live_stream_of_its_token_over_hls` and `CdnOriginStreamsTest.ServesEachStreamOnlyInItsDirectory`.

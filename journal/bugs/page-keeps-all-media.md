@@ -1,0 +1,16 @@
+# The page never freed a segment
+
+Found by two independent tests (`playing_page_keeps_all_media`, `paused_page_keeps_all_media`). At 4 Mbit/s the page grew by 31 MB a minute.
+A review added that the 100 MB counted only video.
+
+**Cause.** Each frame links to the next, and eviction only dropped the timeline's own reference. So any stale reference kept all later
+media: a buffer's callback, whose closure shared its scope with the first samples, and the reader of a paused element. A stream with one
+keyframe leaked through the timeline itself.
+
+**Fix.** Eviction cuts the links, so a stale reference keeps one record at most, and a reader that finds its frame evicted seeks. The limit
+counts whole records, since a frame keeps its record alive, and includes the frames between the first keyframe and the first segment. Fixing
+only the two references was rejected: the next closure would have brought the leak back.
+
+**Cost.** A seek into a group of pictures of over 100 MB lacks reference frames until the next keyframe.
+
+**Test.** `test_memory_is_bounded_at_a_high_bitrate`, and two tests in tests/browser/media_timeline_test.js.
