@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "publisher/late_copy.h"
+
 namespace braidcast {
 namespace {
 
@@ -211,6 +213,11 @@ bool InputSequencer::is_input_short(TimePoint now, std::optional<Duration> clock
   const std::optional<Succession> point =
       plan_succession({config_, buffer_, tracker_, now}, make_predecessor(now, *commit, clock_offset));
   return point && point->is_input_short;
+}
+
+bool InputSequencer::is_far_behind_stream(TimePoint now) const {
+  return !has_resumed() && predecessor_ &&
+         detect_very_late_copy({config_, buffer_, tracker_, now}, *predecessor_).value_or(false);
 }
 
 bool InputSequencer::has_missed_timeline_start() const {

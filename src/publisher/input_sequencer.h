@@ -56,6 +56,8 @@ class InputSequencer {
   [[nodiscard]] bool can_keep_deadlines(TimePoint now, std::optional<Duration> clock_offset) const;
   // See Succession::is_input_short. `clock_offset` is as for begin_epoch.
   [[nodiscard]] bool is_input_short(TimePoint now, std::optional<Duration> clock_offset) const;
+  // Within an epoch: whether its input is a very late copy that has yet to reach the end of the stream.
+  [[nodiscard]] bool is_far_behind_stream(TimePoint now) const;
   // Whether its epoch has published nothing, and a lower one has begun a timeline of which it had not heard.
   [[nodiscard]] bool has_missed_timeline_start() const;
   // Whether a file is being read up to the end of the stream.

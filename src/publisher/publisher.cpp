@@ -239,7 +239,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
     // A file is silent between still pictures, and no standby has more of it.
     const bool is_idle = (!input_.has_ended && !input_config_.file &&
                           now - std::max(input_.last_arrival_time, held_input_time_) > kIdleDelay) ||
-                         handover_.needs_any_successor();
+                         handover_.needs_any_successor() || sequencer_.is_far_behind_stream(now);
     reply.activity = is_idle ? PublisherActivity::kIdle : PublisherActivity::kIngesting;
     if (progress_.should_yield(now)) reply.activity = PublisherActivity::kStalled;
   }

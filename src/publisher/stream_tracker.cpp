@@ -14,8 +14,6 @@ using Evidence = FeedLock::Evidence;
 constexpr std::size_t kMaxRecordCount = 512;
 // Less different media may be an undetected loss on either path.
 constexpr Duration kMinDivergedDuration = 1500ms;
-// The mirror has fetched the commits of the window within this time, and the seeders have sent their final commits.
-constexpr Duration kHistoryTimeout = 1s;
 
 }  // namespace
 

@@ -12,6 +12,9 @@
 
 namespace braidcast {
 
+// The mirror has fetched the commits of the window within this time, and the seeders have sent their final commits.
+inline constexpr Duration kHistoryTimeout = 1s;
+
 struct InputFile {
   std::uint64_t fingerprint = 0;  // Not 0.
   std::uint64_t size = 0;

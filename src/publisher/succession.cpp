@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "publisher/late_copy.h"
+
 namespace braidcast {
 namespace {
 
@@ -15,23 +17,6 @@ constexpr Duration kMaxEndWithdrawalDelay = 3s;
 constexpr Duration kMaxStartOverlap = 1s;
 // Of the compared segments, for a remuxed input to count as a copy.
 constexpr double kMinEqualSizeShare = 0.25;
-
-// Whether one run of the input has all the timestamps of `commit`, and so would have its bytes if it were a copy.
-bool covers_timestamps(const InputBuffer& buffer, const Commit& commit) {
-  if (commit.flags.is_discontinuity) return false;  // After a gap, its publisher may have added tables.
-  bool covers_start = false;
-  const std::deque<InputSegment>& segments = buffer.get_segments();
-  for (auto segment = segments.begin(); segment != segments.end(); ++segment) {
-    const std::optional<Duration> step = compute_timestamp_step(commit, segment->end_timestamp, segment->duration);
-    if (segment->gap || segment->flags.is_discontinuity) covers_start = false;
-    if (!step) continue;
-    const bool may_lack_tables = may_differ_by_tables(segment->media.size(), commit.media_size);
-    covers_start |= *step + commit.duration < (may_lack_tables ? -kCutTolerance : kCutTolerance);
-    const bool is_whole = segment + 1 == segments.end() ? buffer.has_ended() : !segment[1].gap;
-    if (covers_start && is_whole && *step + segment->duration > -kCutTolerance) return true;
-  }
-  return false;
-}
 
 // Whether the run of a live `commit` is shorter than the longest lag. Its regular timestamps then say nothing about the
 // media that a late copy has.
@@ -66,6 +51,7 @@ class Planner {
       if (!is_related) return std::nullopt;
       if (!*is_related) return plan_new_timeline();
     }
+    if (!is_very_late_copy_) return std::nullopt;
     const bool is_evicted = record_.is_locked() && record_.get_end_offset() < buffer_.get_begin_offset();
     std::optional<Succession> plan =
         record_.is_locked() && !is_evicted && !is_iteration_unknown() ? plan_next_byte() : plan_break();
@@ -172,8 +158,7 @@ class Planner {
       if (!gap) continue;
       const bool is_same_cut = step && abs(*step) < kCutTolerance && gap->duration == 0s;
       // One path has lost data before this cut, or the lock is missing for lack of input around the commit's time.
-      if (is_same_cut && !segment.gap &&
-          (anchor_ != nullptr || record_.search.has_match_at(segment.offset - commit_.media_size)))
+      if (is_same_cut && !segment.gap && (anchor_ != nullptr || follows_predecessor_bytes(segment)))
         return Succession{segment.offset, Junction::kNextByte, gap};
       // Viewers skip an open segment that turns out to lack a keyframe.
       if (segment.is_finished() && !segment.flags.starts_with_keyframe && !segment.flags.is_end_of_stream) continue;
@@ -181,6 +166,14 @@ class Planner {
       return Succession{segment.offset, Junction::kBreak, gap};
     }
     return std::nullopt;
+  }
+
+  [[nodiscard]] bool follows_predecessor_bytes(const InputSegment& segment) const {
+    const InputOffset offset = segment.offset - commit_.media_size;
+    // The tracker has not searched that far.
+    if (is_very_late_copy_ == true)
+      return SegmentSearch{}.compare_range(buffer_, context_.config.digest_key, commit_, offset).value_or(false);
+    return record_.search.has_match_at(offset);
   }
 
   // It begins with the first input that is not concurrent with the predecessor's stream.
@@ -239,6 +232,7 @@ class Planner {
   // Encoders start at equal timestamps, so only the bytes of a whole segment tell a late copy from a restart.
   [[nodiscard]] bool may_share_timestamps() const {
     if (context_.config.file || commit_.end_timestamp == 0 || is_looping_) return false;
+    if (is_very_late_copy_ == true) return true;
     if (!is_dated() && record_.known_lag && commit_.flags.has_irregular_timestamps) return false;
     if (is_behind() && (buffer_.has_ended() || context_.now >= predecessor_.max_end_time + kMaxCopyLag)) return false;
     const Record* compared = context_.tracker.find_record([&](const Record& each) {
@@ -292,13 +286,14 @@ class Planner {
 
   [[nodiscard]] bool is_step_plausible(const InputSegment& segment) const {
     const std::optional<Duration> step = measure_step(segment);
-    return step && abs(measure_interval(segment) - *step) <= kMaxCopyLag + kDatingTolerance;
+    return step && abs(measure_interval(segment) - *step) <=
+                       (is_very_late_copy_ == true ? kMaxComparedLag : kMaxCopyLag) + kDatingTolerance;
   }
 
   // Whether its clock is late, and was at 0 after the predecessor's end. That decides the estimate, never the bounds.
   [[nodiscard]] bool resembles_restarted_encoder() const {
     const InputSegment* first = buffer_.find_timestamped_segment();
-    if (anchor_ != nullptr || first == nullptr) return false;
+    if (anchor_ != nullptr || first == nullptr || is_very_late_copy_ == true) return false;
     const std::optional<Duration> step = measure_step(*first);
     const Duration interval = measure_interval(*first);
     return step > kCutTolerance && step < interval - kDatingTolerance &&
@@ -328,6 +323,11 @@ class Planner {
   // Returns std::nullopt if `segment` may repeat media.
   [[nodiscard]] std::optional<Gap> measure_gap(const InputSegment& segment, std::optional<Duration> step) const {
     const Duration interval = measure_interval(segment);
+    // It may also be a clip that is sent again, so the maximum includes the omission.
+    if (is_very_late_copy_ == true) {
+      if (!step || *step < -kCutTolerance) return std::nullopt;
+      return Gap{*step < kCutTolerance ? 0s : *step, 0s, interval - kUnknownLag.min};
+    }
     // The input is a late copy of an earlier timeline of this stream.
     if (anchor_ == nullptr && published_ != nullptr &&
         interval < published_->lock.value().get_latest().lag - kDatingTolerance &&
@@ -376,6 +376,7 @@ class Planner {
   });
   InputOffset published_offset_ = published_ != nullptr ? published_->get_end_offset() : 0;
   bool is_looping_ = context_.tracker.is_looping();
+  std::optional<bool> is_very_late_copy_ = detect_very_late_copy(context_, predecessor_);
   bool uses_timestamps_ = may_share_timestamps();
 };
 

@@ -866,8 +866,46 @@ TEST(SuccessionTest, EncoderThatRestartsAtTheSameTimestampsLosesNothing) {
 
 TEST(SuccessionTest, ClipThatIsSentAgainBeyondTheLagOfACopyIsPublished) {
   const SuccessionResult result = simulate_succession(
-      {{{.shutdown_time = 9s, .input_duration = 8s}, {.start_time = 10s, .lag = 13s, .input_duration = 8s}}, 26s});
+      {{{.shutdown_time = 9s, .input_duration = 8s}, {.start_time = 10s, .lag = 43s, .input_duration = 8s}}, 56s});
   EXPECT_EQ(sum_played_duration(result, 0), 16s) << result.log;
+}
+
+// The second publisher is a standby, or starts after the failure.
+TEST(SuccessionTest, CopyThatIsUpTo40SecondsLateRepeatsNothing) {
+  for (const Duration lag : {14s, 20s, 35s, 40s}) {
+    for (const Duration start_time : {-4000ms, 50'700ms}) {
+      for (const Duration keyframe_interval : {1s, 4s}) {
+        SCOPED_TRACE(fmt::format("lag={} start_time={} keyframe_interval={}", lag / 1s, start_time / 1ms,
+                                 keyframe_interval / 1s));
+        const SuccessionResult result = simulate_succession(
+            {.publishers = {{.kill_time = 50'500ms, .input_duration = 56s},
+                            {.start_time = start_time, .lag = lag, .input_duration = 56s, .is_standby = true}},
+             .duration = 62s + lag,
+             .keyframe_interval = keyframe_interval});
+        expect_all_frames(result, 56s);
+        expect_bounded_gap(result, 0s, lag + kUnknownLag.max + kFrameDuration);
+      }
+    }
+  }
+}
+
+TEST(SuccessionTest, VeryLateCopyReturnsTheStreamToAPrimaryThatRecovers) {
+  const SuccessionResult result =
+      simulate_succession({{{.disconnect_time = 30'500ms, .reconnect_time = 31'500ms, .input_duration = 40s},
+                            {.lag = 25s, .input_duration = 40s, .is_standby = true}},
+                           45s});
+  EXPECT_THAT(result.log, HasSubstr("publisher 1: taking over"));
+  expect_whole_source(result, 40s);
+}
+
+TEST(SuccessionTest, OtherEncoderLosesNothingByTheComparisonWithAVeryLateCopy) {
+  for (const Duration lag : {14s, 35s, 40s, 50s}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kill_time = 50'500ms, .input_duration = 60s},
+                              {.start_time = 51s, .lag = lag, .input_duration = 81s - lag, .encoder = 1}},
+                             90s});
+    EXPECT_EQ(sum_played_duration(result, 1), 30s) << "lag=" << lag / 1s << '\n' << result.log;
+  }
 }
 
 TEST(SuccessionTest, LoopedInputContinuesInTheSameIteration) {
@@ -954,7 +992,7 @@ TEST(SuccessionTest, UndeclaredDelayOfOneIterationGivesTheSameCommits) {
 // a clip that is sent again must play, and a copy beyond the longest lag must not.
 TEST(SuccessionTest, AmbiguitiesOfTheCheckerGiveTheSameCommits) {
   const auto list_commits = [](const PublisherPlan& first, const PublisherPlan& second, std::size_t count) {
-    std::vector<Commit> commits = simulate_succession({{first, second}, 22s}).commits;
+    std::vector<Commit> commits = simulate_succession({{first, second}, second.start_time + 21s}).commits;
     EXPECT_GE(commits.size(), count);
     commits.resize(count);
     EXPECT_NE(commits.back().descriptor.epoch, commits.front().descriptor.epoch);
@@ -965,8 +1003,8 @@ TEST(SuccessionTest, AmbiguitiesOfTheCheckerGiveTheSameCommits) {
             list_commits(
                 primary,
                 {.start_time = 1s, .lag = -10s, .input_duration = 40s, .loop_duration = 10s, .is_standby = true}, 9));
-  EXPECT_EQ(list_commits(primary, {.start_time = 14s, .input_duration = 40s, .loop_duration = 14s}, 9),
-            list_commits(primary, {.start_time = 14s, .lag = 14s, .input_duration = 40s}, 9));
+  EXPECT_EQ(list_commits(primary, {.start_time = 44s, .input_duration = 80s, .loop_duration = 44s}, 9),
+            list_commits(primary, {.start_time = 44s, .lag = 44s, .input_duration = 40s}, 9));
 }
 
 // Both publishers start within one iteration. The first history requires an exact takeover, which repeats an iteration
