@@ -10,4 +10,6 @@ I rejected two others without building them. Always trusting the timestamps woul
 
 **Cost.** A copy with other timestamps, or a standby of 0.4.0 beside a primary of 0.4.1, still counts as a different encoder.
 
+Reconnections that restart the timestamps keep a known cost. If both publishers reconnect within 13 s of the stream's start or of another gap, the successor cannot exclude a late copy, and viewers report about 13 s as skipped. Later, the same reconnection cost 1 to 2 s with ffmpeg, GStreamer and nginx-rtmp.
+
 **Test.** `RemuxedInputIsALateCopyOnlyIfItsSegmentsHaveThePublishedSizes`.

@@ -1,12 +1,14 @@
 """`publish --input rtmp://`, with ffmpeg as the encoder."""
 import signal
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 from players import compute_frame_checksums, start_encoder
 from processes import allocate_address, wait_until
 
 STREAM_KEY = "secret-key"
+RTMP_VERSION = b"\x03"
+HANDSHAKE_SIZE = 1536
 
 
 def start_rtmp_publisher(deployment):
@@ -59,12 +61,11 @@ def test_reconnection_beside_a_silent_connection_is_a_reported_gap(deployment, s
 
 def test_accepts_simultaneous_connections(deployment):
     host, port = start_rtmp_publisher(deployment)[2].split(":")
-    rtmp_version, handshake_size = b"\x03", 1536
     with ExitStack() as stack:
         connections = [stack.enter_context(socket.create_connection((host, int(port)), 30)) for _ in range(6)]
         for connection in connections:
-            connection.sendall(rtmp_version + bytes(handshake_size))
-            assert connection.recv(1) == rtmp_version
+            connection.sendall(RTMP_VERSION + bytes(HANDSHAKE_SIZE))
+            assert connection.recv(1) == RTMP_VERSION
 
 
 def test_idle_connections_neither_exclude_nor_displace_an_encoder(deployment, sample_path):
@@ -74,7 +75,10 @@ def test_idle_connections_neither_exclude_nor_displace_an_encoder(deployment, sa
         def open_idle_connections():
             return [stack.enter_context(socket.create_connection((host, int(port)), 30)) for _ in range(300)]
 
-        oldest_connection = open_idle_connections()[0]
+        oldest_connection, *other_connections = open_idle_connections()
+        for connection in other_connections:
+            with suppress(ConnectionError):
+                connection.sendall(RTMP_VERSION + bytes(2 * HANDSHAKE_SIZE))
         encoder = start_encoder(deployment, sample_path, "-f", "flv", f"rtmp://{address}/live/{STREAM_KEY}")
         publisher.wait_for_events("published")
         assert oldest_connection.recv(1) == b""

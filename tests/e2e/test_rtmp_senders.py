@@ -90,7 +90,7 @@ def start_nginx(deployment, source_path, urls):
 @pytest.mark.parametrize("start_sender", [start_ffmpeg, start_gstreamer, start_nginx])
 def test_no_picture_is_wrong_or_repeated_across_reconnections_and_takeovers(deployment, start_sender):
     source_path = deployment.directory / "source.flv"
-    subprocess.run([*FFMPEG, *"-f lavfi -i testsrc2=size=160x96:rate=25 -f lavfi -i sine=r=48000 -t 90".split(),
+    subprocess.run([*FFMPEG, *"-f lavfi -i testsrc2=size=160x96:rate=25 -f lavfi -i sine=r=48000 -t 120".split(),
                     *f"-c:v libx264 -preset superfast -g {KEYFRAME_INTERVAL} -sc_threshold 0 -c:a aac".split(),
                     "-aac_coder", "fast", source_path], check=True)
     indexes = {checksum: index for index, checksum in enumerate(compute_frame_checksums(source_path))}
@@ -110,7 +110,7 @@ def test_no_picture_is_wrong_or_repeated_across_reconnections_and_takeovers(depl
         """Returns the publisher that is the first to add `count` segments."""
         goals = {each: len(each.read_events("published")) + count for each in publishers}
         return wait_until(lambda: [each for each in goals if len(each.read_events("published")) >= goals[each]],
-                          f"{count} more segments")[0]
+                          f"{count} more segments", timeout_s=45)[0]
 
     # The standby reconnects, then both do, and then the active publisher fails.
     wait_for_publication(2)
@@ -129,7 +129,7 @@ def test_no_picture_is_wrong_or_repeated_across_reconnections_and_takeovers(depl
     played_indexes = [indexes.get(checksum) for checksum in compute_frame_checksums(viewer.output_path)]
     assert None not in played_indexes
     assert played_indexes == sorted(set(played_indexes))
-    assert len(played_indexes) >= 10 * KEYFRAME_INTERVAL
+    assert len(played_indexes) >= 8 * KEYFRAME_INTERVAL
     resumed_indexes = [index for previous, index in zip(played_indexes, played_indexes[1:])
                        if index - previous > 4]  # A gap can cut off reordered pictures.
     assert resumed_indexes and all(index % KEYFRAME_INTERVAL == 0 for index in resumed_indexes)

@@ -120,13 +120,13 @@ class RtmpSource : public NetworkSource {
     while (connections_.size() - count_encoders() > kMaxPendingCount) connections_.erase(select_pending_victim());
   }
 
-  // Of the client with the most connections without the key: the oldest of those that have made the least progress.
+  // The oldest of the client that has the most connections without the key.
   std::list<Connection>::iterator select_pending_victim() {
     std::map<ByteArray<16>, int> counts;
     for (const Connection& connection : connections_)
       counts[connection.client_prefix] += connection.is_encoder() ? 0 : 1;
     return std::ranges::min_element(connections_, {}, [&](const Connection& each) {
-      return std::tuple(each.is_encoder(), -counts[each.client_prefix], each.session.get_state());
+      return std::tuple(each.is_encoder(), -counts[each.client_prefix]);
     });
   }
 
@@ -148,7 +148,7 @@ class RtmpSource : public NetworkSource {
       connection.socket = FileDescriptor();
       return;
     }
-    if (connection.session.get_state() == RtmpSession::State::kPublishing) record_activity(connection);
+    if (connection.session.is_publishing()) record_activity(connection);
     if (!send_replies(connection)) close_connection(connection, "closed: it does not read the replies");
   }
 

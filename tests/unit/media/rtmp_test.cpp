@@ -85,8 +85,15 @@ TEST_F(FlvRemuxerTest, DamagedTagIsAGapUpToTheNextKeyframe) {
   wrong_length.body.pop_back();
   RtmpMessage oversized_audio = make_audio_tag(0);
   oversized_audio.body.resize(9000);
+  RtmpMessage long_audio = make_audio_tag(0);
+  long_audio.body.resize(300);
+  const auto set_packet_type = [](RtmpMessage tag, std::uint8_t type) {
+    tag.body[1] = type;
+    return tag;
+  };
   for (RtmpMessage damaged_tag :
-       {wrong_length, oversized_audio, RtmpMessage{RtmpType::kVideo, 0, {0x27, 1, 0}},
+       {wrong_length, oversized_audio, set_packet_type(long_audio, 0), set_packet_type(make_video_tag(0, false), 0),
+        set_packet_type(make_video_tag(0, false), 2), RtmpMessage{RtmpType::kVideo, 0, {0x27, 1, 0}},
         RtmpMessage{RtmpType::kVideo, 0, {0x2F, 1, 2, 3}}, RtmpMessage{RtmpType::kAudio, 0, {0xAF, 9, 0}}}) {
     SCOPED_TRACE(testing::PrintToString(damaged_tag.body));
     remuxer_ = {};

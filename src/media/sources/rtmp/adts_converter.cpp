@@ -15,6 +15,8 @@ constexpr std::uint32_t kMaxAdtsObjectType = 4;
 constexpr std::uint32_t kSbrObjectType = 5;
 constexpr std::uint32_t kParametricStereoObjectType = 29;
 constexpr std::uint32_t kProgramConfigElementId = 5;
+// A larger one is a frame with a damaged packet type, and the format still applies.
+constexpr std::size_t kMaxConfigSize = 64;
 constexpr std::size_t kMaxAdtsFrameSize = 8191;
 constexpr std::uint8_t kMpeg2Flag = 0x08;
 constexpr std::uint16_t kVariableRateFullness = 0x7FF;
@@ -58,6 +60,7 @@ Bytes copy_program_config(BitReader& reader) {
 
 // Section 1.6.2.1.
 void AdtsConverter::read_sequence_header(ByteView header) {
+  if (header.size() > kMaxConfigSize) throw MalformedInputError("its AudioSpecificConfig has {} bytes", header.size());
   format_.reset();
   BitReader reader(header);
   std::uint32_t object_type = read_object_type(reader);

@@ -10,8 +10,8 @@ namespace braidcast {
 // MalformedInputError.
 class AdtsConverter {
  public:
-  // `header` is an AudioSpecificConfig. Throws UserError if ADTS cannot express it. After a failure, frames are refused
-  // until the next one.
+  // `header` is an AudioSpecificConfig. Throws UserError if ADTS cannot express it. After a damaged one, frames are
+  // refused until the next one.
   void read_sequence_header(ByteView header);
   [[nodiscard]] Bytes convert_frame(ByteView frame) const;
 

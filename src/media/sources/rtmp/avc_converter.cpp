@@ -48,6 +48,8 @@ void append_unit(Bytes& output, ByteView unit) {
 }  // namespace
 
 void AvcConverter::read_sequence_header(ByteView header) {
+  // It is then a frame with a damaged packet type, and the parameter sets still apply.
+  if (header[0] == 0 && !has_start_code(header)) throw MalformedInputError("its configurationVersion is 0");
   if (!std::ranges::equal(header, sequence_header_)) parameter_sets_.clear();
   sequence_header_.assign(header.begin(), header.end());
   std::vector<ByteView> units;

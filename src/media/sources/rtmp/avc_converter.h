@@ -18,7 +18,7 @@ class AvcConverter {
     bool continues_picture = false;  // It is only further slices of the previous access unit.
   };
 
-  // After a failure, frames are refused until new parameter sets arrive.
+  // `header` is not empty. After a damaged one, frames are refused until new parameter sets arrive.
   void read_sequence_header(ByteView header);
   // Returns std::nullopt if `frame` has no picture. Its NAL units then precede the next one. `is_keyframe` is the
   // container's flag, and `repeats_timestamp` tells whether the previous picture has the same decoding time.

@@ -15,6 +15,9 @@ constexpr std::uint32_t kEnhancedFormat = 9;
 constexpr std::uint32_t kAacFormat = 10;
 constexpr std::uint32_t kNarrowbandMp3Format = 14;
 
+// A larger command or end of sequence is a frame with a damaged header.
+constexpr std::size_t kMaxControlSize = 16;
+
 // Packet types. Enhanced RTMP added those from 3 on.
 constexpr std::uint32_t kSequenceStart = 0;
 constexpr std::uint32_t kCodedFrames = 1;
@@ -57,8 +60,9 @@ std::uint32_t skip_modifier_extensions(ByteReader& reader, std::uint32_t packet_
 }
 
 FlvTag finish_tag(FlvTag tag, std::uint32_t packet_type, ByteView payload) {
-  if (packet_type == kSequenceEnd || payload.empty()) return {};
-  if (packet_type > kSequenceEnd) throw MalformedInputError("its packet type is {}", packet_type);
+  if (payload.empty() || (packet_type == kSequenceEnd && payload.size() <= kMaxControlSize)) return {};
+  if (packet_type >= kSequenceEnd)
+    throw MalformedInputError("it has the packet type {} and {} bytes", packet_type, payload.size());
   tag.kind = packet_type == kSequenceStart ? FlvTag::Kind::kSequenceHeader : FlvTag::Kind::kFrame;
   tag.payload = payload;
   return tag;
@@ -72,7 +76,7 @@ FlvTag parse_video_tag(ByteView body) {
   const bool is_enhanced = (body[0] & 0x80) != 0;
   const std::uint32_t frame_type = body[0] >> 4 & 7;
   const std::uint32_t low_bits = body[0] & 0x0F;
-  if (frame_type == kCommandFrameType) return {};
+  if (frame_type == kCommandFrameType && body.size() <= kMaxControlSize) return {};
   if (!is_enhanced && low_bits != kAvcCodecId) refuse_codec(kVideoCodecNames, low_bits);
   std::uint32_t packet_type = is_enhanced ? skip_modifier_extensions(reader, low_bits) : reader.read_integer(1);
   const bool has_offset = packet_type == kCodedFrames || (!is_enhanced && packet_type == kSequenceStart);

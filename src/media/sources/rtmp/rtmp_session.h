@@ -25,12 +25,12 @@ class RtmpSession {
   // StreamKeyError or MalformedInputError, after which only take_output may be called.
   void receive_data(ByteView data, const TagHandler& handle_tag);
   Bytes take_output() { return std::exchange(output_, {}); }
-
-  // In the order of their occurrence.
-  enum class State : std::uint8_t { kAwaitingHandshake, kAwaitingEcho, kAwaitingPublish, kPublishing };
-  [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] bool is_publishing() const { return state_ == State::kPublishing; }
 
  private:
+  // In the order of their occurrence.
+  enum class State : std::uint8_t { kAwaitingHandshake, kAwaitingEcho, kAwaitingPublish, kPublishing };
+
   // Returns what follows the handshake in `data`.
   ByteView read_handshake(ByteView data);
   void handle_message(const RtmpMessage& message, const TagHandler& handle_tag);
