@@ -31,11 +31,18 @@ They reserve the cap until they are acknowledged ([websocket-transport.md](webso
 
 ## Further cases of the same kind
 
-Reading the code for the invariant found these. Each has a test.
+Reading the code for the invariant found these. Each has a test, and `UdpFloodTest`, `WebTransportFloodTest` and `WebSocketListenerTest` flood each transport.
 
 - A connection's bucket starts full, so short connections had priority without limit. `TokenPacer` outlasts them.
 - One token's Hellos filled the queue of Welcomes, and its polls came before all Welcomes.
 - Sessions with a connection are never evicted, so one token could hold all of them. `ConnectedSessions` bounds them, and leaves room for handshakes.
+- One address's junk took all Resets and Refusals, which tell viewers at once that a seeder has restarted.
+- One token could use up the table of closed connection IDs, after which nobody could connect for up to 30 s.
 - Only media checked the cap's window. Statuses, heartbeats and QUIC's own packets could exceed the cap together with a queue that was released at once.
 
 The new orders apply only under a backlog or with several tokens. Fair queuing by token would be simpler to state, but it needs a lookup for every message on the hot path.
+
+## Checks on real processes
+
+Three seeders with a cap of 20 Mbit/s carried 1 Mbit/s to one UDP viewer and two WebSocket viewers, of which one joined during the attack. For 20 s, one client opened 25 to 185 connections a second to each. In seven single runs it
+never read under large grants, released them, kept them, read in batches, polled, repeated Hellos, or had no token. No viewer skipped, and no second exceeded 6.5 Mbit. The audit's `websocket_overload`, in which honest viewers fill the caps, still passes.

@@ -6,7 +6,8 @@
 namespace braidcast {
 namespace {
 
-// Per period: 20,000 short connections a second, in 9 MiB. Beyond it, viewers cannot open connections.
+// Per period: 20,000 short connections a second, in 9 MiB. Beyond it, viewers cannot open connections. One token
+// can open only half of them.
 constexpr std::size_t kMaxRetiredIdCount = 600'000;
 // Later expiry times would overflow a TimePoint.
 constexpr std::uint64_t kMaxExpiryUnixSeconds = 1'000'000'000'000;
@@ -80,6 +81,8 @@ std::optional<MessageKey> Authenticator::verify_opening(TimePoint now, const Dat
   if (get_expiry_time(opening.claims) <= now || !may_fetch_stream(opening.claims, stream_key)) return std::nullopt;
   const MessageKey key = derive_connection_key(derive_credential(stream_key, opening.claims), opening.nonce, id);
   if (!verify_mac(datagram.payload, key)) return std::nullopt;
+  std::uint32_t& opening_count = opening_counts_[opening.claims.token_id % opening_counts_.size()];
+  if (opening.claims.role == Claims::Role::kViewer && ++opening_count > kMaxRetiredIdCount / 2) return std::nullopt;
   return key;
 }
 
@@ -117,6 +120,7 @@ void Authenticator::expire_retired_ids(TimePoint now) {
   previous_retired_ids_ = {};
   if (period == period_ + 1) previous_retired_ids_.swap(retired_ids_);
   retired_ids_ = {};
+  opening_counts_ = {};
   period_ = period;
 }
 

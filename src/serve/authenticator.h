@@ -55,6 +55,7 @@ class Authenticator {
   MacKey connection_id_key_;
   MacKey address_token_key_;
   std::int64_t period_ = 0;
+  std::array<std::uint32_t, 256> opening_counts_{};         // Of viewers in `period_`, by the low byte of the token ID.
   absl::flat_hash_set<ConnectionId> retired_ids_;           // Opened in `period_`.
   absl::flat_hash_set<ConnectionId> previous_retired_ids_;  // Opened in the period before.
 };

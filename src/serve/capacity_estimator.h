@@ -23,6 +23,7 @@ class CapacityEstimator {
   // For a change of `upload_cap` that makes the measurements so far obsolete.
   void restart_estimate(TimePoint now);
 
+  [[nodiscard]] std::uint32_t get_interval_index() const { return interval_index_; }
   // In the last interval, as a fraction of the upload cap.
   [[nodiscard]] double get_send_fraction() const { return send_rate_; }
   // A fraction of the upload cap. It limits both the pacing rate and the grants.

@@ -14,6 +14,9 @@ constexpr double kJitterMargin = 0.004;
 
 constexpr double kControlShare = 0.1;
 constexpr double kUnauthenticatedShare = 0.02;
+// An address with more unauthenticated replies leaves part of that share to the others.
+constexpr double kRepliesPerAddressAndSecond = 20;
+constexpr std::size_t kReplyBudgetCount = 1024;
 // Handshakes cannot be told apart before their token arrives, so they may also use this much of an idle cap.
 constexpr double kSpareShare = 0.25;
 constexpr Duration kShareBucketDuration = 250ms;
@@ -132,6 +135,12 @@ bool PacedOutput::has_stalled_handshake_reply(TimePoint now) const {
 
 void PacedOutput::send_unauthenticated_reply(TimePoint now, const Endpoint& destination, ByteView message) {
   if (!can_send_packet(now) || !unauthenticated_bucket_.has_tokens(now, unauthenticated_reserve_)) return;
+  reply_budgets_.resize(kReplyBudgetCount);
+  EventBudget& budget = reply_budgets_[compute_reporter_tag(destination) % kReplyBudgetCount];
+  if (budget.is_exhausted(now) &&
+      !unauthenticated_bucket_.has_tokens(now, DataSize{unauthenticated_reserve_.bytes * 3 / 2}))
+    return;
+  budget.add_event(now, kRepliesPerAddressAndSecond);
   unauthenticated_bucket_.consume_tokens(now, send_burst(now, {destination, {}, message}, 0));
 }
 

@@ -12,6 +12,7 @@
 #include "protocol/node.h"
 #include "protocol/transport_budget.h"
 #include "serve/cap_window.h"
+#include "serve/event_budget.h"
 
 namespace braidcast {
 
@@ -126,7 +127,8 @@ class PacedOutput final : public TransportBudget {
   TokenBucket control_bucket_;
   TokenBucket transport_bucket_;  // For the own packets of authenticated sessions, while media waits.
   TokenBucket unauthenticated_bucket_;
-  DataSize unauthenticated_reserve_;  // The level of that bucket below which kExcess gets nothing.
+  DataSize unauthenticated_reserve_;        // The level of that bucket below which kExcess gets nothing.
+  std::vector<EventBudget> reply_budgets_;  // For unauthenticated replies, by hash of the address.
   TokenBucket spare_bucket_;
   int max_burst_packet_count_ = 1;
   bool has_media_backlog_ = false;

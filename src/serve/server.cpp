@@ -375,12 +375,22 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
   if (request.is_closing && request.report.has_corrupt_packet && connection.has_sent_media &&
       connection.role == Claims::Role::kViewer) {
     ++statistics_.corruption_report_count;
-    corruption_monitor_.add_report(now, now - connection.open_time, statistics_.viewer_count - 1);
+    corruption_monitor_.add_report(now, compute_reporter_id(connection), now - connection.open_time,
+                                   statistics_.viewer_count - 1);
   }
-  if (connection.has_sent_media && estimator_.add_report(request.report, connection.report_interval) &&
-      connection.role == Claims::Role::kViewer) {
+  if (connection.has_sent_media) apply_loss_report(now, request.report, connection);
+}
+
+void Server::apply_loss_report(TimePoint now, const ClientReport& report, Connection& connection) {
+  const std::uint32_t interval_index = estimator_.get_interval_index();
+  if (connection.report_interval == interval_index) return;
+  const bool is_viewer = connection.role == Claims::Role::kViewer;
+  if (is_viewer && !report_quota_.admit_report(interval_index, compute_reporter_id(connection))) {
+    connection.report_interval = interval_index;
+  } else if (estimator_.add_report(report, connection.report_interval) && is_viewer) {
     statistics_.loss_report_time = now;
   }
+  corruption_monitor_.set_single_client(report_quota_.get_reporter_count() <= 1);
 }
 
 void Server::authenticate_session(TimePoint now, const Endpoint& peer, const SessionProof& proof) {

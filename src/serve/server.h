@@ -14,6 +14,7 @@
 #include "serve/expired_connections.h"
 #include "serve/hello_filter.h"
 #include "serve/member_sampler.h"
+#include "serve/report_quota.h"
 #include "serve/send_scheduler.h"
 #include "serve/session_recorder.h"
 #include "serve/viewer_reporter.h"
@@ -107,6 +108,7 @@ class Server final : public ContentSink {
   // Moves the connection to `source`, or sends a Challenge there and returns false.
   bool migrate_connection(TimePoint now, const Endpoint& source, const Request& request, Connection& connection);
   void apply_newest_request(TimePoint now, const Request& request, std::uint32_t index);
+  void apply_loss_report(TimePoint now, const ClientReport& report, Connection& connection);
   void authenticate_session(TimePoint now, const Endpoint& peer, const SessionProof& proof);
   void close_connection(TimePoint now, std::uint32_t index);
   [[nodiscard]] ConnectionEnd find_connection_end(TimePoint now, const Connection& connection) const;
@@ -159,6 +161,7 @@ class Server final : public ContentSink {
   SessionRecorder session_recorder_;
   MemberSampler member_sampler_;
   CapacityEstimator estimator_;  // Of what the link loses below the host's `uplink_fraction`.
+  ReportQuota report_quota_;
   CorruptionMonitor corruption_monitor_;
   GrantLedger ledger_;
   PacedOutput output_;

@@ -22,6 +22,7 @@ class FloodedServer : public ServerHarness {
     std::vector<TestClient> viewers;
     std::vector<int> expected_counts;
     for (int time_ms = 0; time_ms < 6000; ++time_ms) {
+      send_flood();
       if (time_ms % 500 == 0 && viewers.size() < 8) {
         TestClient& viewer = viewers.emplace_back(make_client({.token_id = 100 + viewers.size()}));
         viewer.desired_rate = DataRate::from_mbps(1.2);
@@ -35,7 +36,6 @@ class FloodedServer : public ServerHarness {
         send_message(viewers[index], encode_request(viewers[index], {.jobs = {job}}));
         expected_counts[index] += kJobPacketCount;
       }
-      send_flood();
       advance_time(1ms);
       exchange_packets();
     }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/serve/server_fixture.h"
 
 namespace braidcast {
@@ -12,8 +14,8 @@ class CorruptionReportTest : public ServerFixture {
     keep_viewers_alive(5s);
   }
 
-  TestClient connect_viewer() {
-    TestClient viewer = connect_client();
+  TestClient connect_viewer(std::uint64_t token_id = 0) {
+    TestClient viewer = connect_client(1, {.token_id = token_id});
     request_status(viewer, {.jobs = {viewer.make_job(0, 1)}});
     return viewer;
   }
@@ -56,6 +58,32 @@ TEST_F(CorruptionReportTest, ViewerThatReconnectsToRepeatItsReportHasNoEffect) {
   }
   EXPECT_EQ(server.get_statistics().corruption_report_count, 100);
   EXPECT_FALSE(is_corruption_advertised());
+}
+
+TEST_F(CorruptionReportTest, ManyConnectionsOfOneClientHaveNoEffect) {
+  for (int index = 0; index < 100; ++index) viewers.push_back(connect_viewer(/*token_id=*/1));
+  keep_viewers_alive(5s);
+  report_corruption(100);
+  EXPECT_FALSE(is_corruption_advertised());
+}
+
+TEST_F(CorruptionReportTest, FlagOfTheOnlyClientEndsWhenAnotherArrives) {
+  report_corruption(6);
+  EXPECT_TRUE(is_corruption_advertised());
+  viewers.push_back(connect_viewer(/*token_id=*/1));
+  keep_viewers_alive(3s);
+  EXPECT_FALSE(is_corruption_advertised());
+}
+
+// Expected failure: it looks like an audience that shares a token.
+TEST_F(CorruptionReportTest, KnownIssueOneTokenAtManyAddressesFlagsASeeder) {
+  for (int index = 0; index < 12; ++index) {
+    ++client_address;
+    viewers.push_back(connect_viewer(/*token_id=*/1));
+  }
+  keep_viewers_alive(5s);
+  report_corruption(12);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_corruption_advertised()), "is_corruption_advertised");
 }
 
 TEST_F(CorruptionReportTest, ReportsOnAnOpenConnectionHaveNoEffect) {

@@ -112,7 +112,7 @@ class ServerHarness : public NodeOutput {
 
   TestClient make_client(const Claims& claims = {}) {
     ++client_count_;
-    return {Endpoint::from_ipv4(0xC0000201, client_count_), claims, 0x123456789ULL * client_count_};
+    return {Endpoint::from_ipv4(client_address, client_count_), claims, 0x123456789ULL * client_count_};
   }
   static Credential derive_client_credential(const TestClient& client) {
     return derive_credential(derive_seeder_key(kPublisherKey), client.claims);
@@ -187,6 +187,7 @@ class ServerHarness : public NodeOutput {
 
   TimePoint now{100s};  // Equal to the Unix time.
   Duration timer_granularity{};
+  std::uint32_t client_address = 0xC0000201;  // Of later clients.
   Segment segment = make_segment(kSegment);
   ServerContent content;
   std::vector<SentBurst> sent;

@@ -72,5 +72,37 @@ TEST_F(TokenShareTest, TokenBeyondItsViewerLimitYieldsToALargerOne) {
   EXPECT_EQ(count_granted_viewers(), 50);
 }
 
+TEST(TokenOpeningTest, TokenThatOpensTooManyConnectionsLeavesIdsToOthers) {
+  const SeederKey key = derive_seeder_key(kPublisherKey);
+  Authenticator authenticator({.key = key});
+  const TimePoint now{100s};
+  const auto open_and_close = [&](std::uint64_t token_id, std::uint64_t nonce) {
+    TestClient client{.claims = {.token_id = token_id}, .nonce = nonce};
+    client.id = authenticator.create_connection_id(now, {}, {nonce, client.claims});
+    client.key = derive_connection_key(derive_credential(key, client.claims), nonce, client.id);
+    const Bytes request = ServerHarness::encode_request(client);
+    if (!authenticator.verify_opening(now, {{}, request}, client.id, {nonce, client.claims}, key)) return false;
+    authenticator.retire_connection_id(now, now, client.id);
+    return true;
+  };
+  std::uint64_t count = 0;
+  while (open_and_close(1, count)) ++count;
+  EXPECT_EQ(count, 300'000U);
+  EXPECT_TRUE(open_and_close(2, 0));
+}
+
+TEST_F(TokenShareTest, LossReportsOfManyConnectionsOfOneClientDoNotLowerTheCapacity) {
+  add_viewers(20);
+  add_viewers(40, fan.token_id);
+  for (int second = 0; second < 20; ++second) {
+    for (TestClient& viewer : viewers) {
+      const float loss = viewer.claims.token_id == fan.token_id && second > 5 ? 0.5F : 0;
+      send_request(viewer, {.report = {.path_loss = loss}, .jobs = {viewer.make_job(0, make_prefix_mask(20))}});
+    }
+    advance_time(1s);
+    ASSERT_EQ(server.get_statistics().usable_capacity, DataRate::from_mbps(20)) << second;
+  }
+}
+
 }  // namespace
 }  // namespace braidcast

@@ -36,6 +36,17 @@ TEST_F(UdpFloodTest, ClientWithoutATokenHarmsNobodyAndLeavesNoState) {
   EXPECT_EQ(server.get_statistics().viewer_count, 8);
 }
 
+TEST_F(UdpFloodTest, ClientWithoutATokenLeavesResetsToOtherAddresses) {
+  TestClient outsider = make_client();
+  ++client_address;
+  TestClient viewer = make_client();
+  for (int time_ms = 1; time_ms <= 2000; ++time_ms, advance_time(1ms)) {
+    for (int count = 0; count < kMessagesPerMillisecond; ++count) send_request(outsider);
+    if (time_ms % 200 == 0) send_request(viewer);
+  }
+  EXPECT_EQ(get_messages<Reset>(viewer).size(), 10U);
+}
+
 TEST_F(UdpFloodTest, HellosOfOneTokenKeepNobodyOut) {
   const TestClient client = make_client(kFloodClaims);
   const Bytes hello = encode_hello(client);

@@ -1,5 +1,6 @@
 #include "serve/uplink_estimator.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace braidcast {
@@ -20,6 +21,13 @@ TEST(UplinkEstimatorTest, ThreeEqualSamplesChangeTheEstimateUpToTheCap) {
   EXPECT_NEAR(add_samples(estimator, {40}), 40, 0.01);
   EXPECT_NEAR(add_samples(estimator, {99, 99, 99}), 99, 0.1);
   EXPECT_EQ(add_samples(estimator, {110, 110, 110}), 100);
+}
+
+// Expected failure: three samples decide, and two peers can supply them in turn.
+TEST(UplinkEstimatorTest, KnownIssueTwoLyingPeersLowerTheEstimate) {
+  UplinkEstimator estimator(DataRate::from_mbps(100));
+  const double rate_mbps = add_samples(estimator, {110, 110, 110, 110, 110, 110, 0.1, 0.1, 0.1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(rate_mbps, 50), "rate_mbps");
 }
 
 TEST(UplinkEstimatorTest, ShortGapsAndSmallProbesLowerNothing) {

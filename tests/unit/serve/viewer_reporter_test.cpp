@@ -1,5 +1,8 @@
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
+#include "common/random.h"
 #include "server_fixture.h"
 
 namespace braidcast {
@@ -35,6 +38,25 @@ TEST(ViewerReporterTest, DoesNotDependOnOneCounterInASmallPool) {
     if (decode_control_message<ViewerReport>(burst.message)) counters.insert(burst.destination);
   }
   EXPECT_GE(counters.size(), 3);
+}
+
+// Expected failure: each seeder selects the counter among the 128 members that it knows.
+TEST(ViewerReporterTest, KnownIssueSeedersOfALargePoolReportToDifferentCounters) {
+  Random random(1);
+  std::set<Endpoint> counters;
+  for (int seeder_index = 0; seeder_index < 10; ++seeder_index) {
+    ServerHarness harness;
+    std::vector<MemberRecord> members(kDirectoryBucketCount);
+    for (MemberRecord& member : members) member.endpoint = Endpoint::from_ipv4(random.draw_index(3000), 7000);
+    harness.server.set_host_state(harness.now, {.neighbors = std::make_shared<std::vector<MemberRecord>>(members)});
+    harness.connect_client(1, {.token_id = 7, .is_issued = true, .viewer_limit = 1});
+    for (int step = 0; step < 3; ++step, harness.advance_time(1s)) harness.server.process_timeouts(harness.now);
+    for (const SentBurst& burst : harness.sent) {
+      if (decode_control_message<ViewerReport>(burst.message)) counters.insert(burst.destination);
+    }
+  }
+  ASSERT_FALSE(counters.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(counters.size(), 2U), "counters.size()");
 }
 
 }  // namespace
