@@ -29,6 +29,9 @@ They reserve the cap until they are acknowledged ([websocket-transport.md](webso
 | Only refusing bursts beyond a token's share | Rejected. A client can queue under a large grant and then release it. |
 | Both, and only while queued bytes exceed the headroom | Chosen. The listener already read each socket's state every 10 ms in exactly that condition. |
 
+My first version judged a token by the listener's last readings, which far from the cap include bytes that were delivered long ago. With 60 honest viewers on one token at 38% of the caps, 96 bursts waited
+instead of 4. The listener now reads the outdated states before it judges, and 5 waited (real processes, one run each).
+
 ## Further cases of the same kind
 
 Reading the code for the invariant found these. Each has a test, and `UdpFloodTest`, `WebTransportFloodTest` and `WebSocketListenerTest` flood each transport.

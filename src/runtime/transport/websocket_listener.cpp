@@ -358,11 +358,13 @@ WebSocketStatistics WebSocketListener::get_statistics() const {
 }
 
 void WebSocketListener::send_burst(const Burst& burst) {
+  if (burst.selections.empty()) refresh_congested_queues();
   if (const auto entry = sessions_by_peer_.find(burst.destination); entry != sessions_by_peer_.end())
     entry->second->send_burst(burst);
 }
 
 bool WebSocketListener::poll_writable(const Endpoint& destination, ConnectionId id) {
+  refresh_congested_queues();
   const auto entry = sessions_by_peer_.find(destination);
   return entry != sessions_by_peer_.end() && entry->second->poll_writable(id);
 }
@@ -379,8 +381,7 @@ void WebSocketListener::authenticate_session(TimePoint now, const Endpoint& peer
 }
 
 // Far from the cap, outdated sizes do no harm: the headroom covers their transmission and a retransmission.
-void WebSocketListener::poll_send_queues() {
-  const TimePoint now = read_clock();
+void WebSocketListener::refresh_send_queues(TimePoint now) {
   CapWindow& window = server_.get_output().get_window();
   window.advance_time(now);
   while (send_queues_.get_first_time() <= now - (window.is_congested() ? kPollInterval : kIdleTimeout)) {
@@ -388,6 +389,15 @@ void WebSocketListener::poll_send_queues() {
     session.update_send_state();
     if (session.get_account().must_yield(now)) session.abort_connection();
   }
+}
+
+void WebSocketListener::refresh_congested_queues() {
+  if (server_.get_output().get_window().is_congested()) refresh_send_queues(read_clock());
+}
+
+void WebSocketListener::poll_send_queues() {
+  const TimePoint now = read_clock();
+  refresh_send_queues(now);
   if (!throttled_sessions_.is_empty()) {
     const auto entries = throttled_sessions_.get_entries();
     for (const IndexedHeap::Entry& entry : std::vector(entries.begin(), entries.end())) {
@@ -451,6 +461,7 @@ WebSocketListener::Session* WebSocketListener::find_next_handshake(TimePoint now
 
 void WebSocketListener::advance_handshakes() {
   const TimePoint end_time = read_clock() + kMaxHandshakeWorkDuration;
+  refresh_congested_queues();
   while (!handshakes_.is_empty() || !excess_handshakes_.is_empty()) {
     const TimePoint now = read_clock();
     if (now >= end_time) return handshake_timer_.set_deadline(now);

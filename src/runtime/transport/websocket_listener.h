@@ -54,6 +54,10 @@ class WebSocketListener final : public ReliableTransport, private FlowControl, p
   bool poll_writable(const Endpoint& destination, ConnectionId id) override;
   DataRate reserve_overhead(const Endpoint& destination, ConnectionId id, DataRate committed_rate) override;
   void authenticate_session(TimePoint now, const Endpoint& peer, const SessionProof& proof) override;
+  // Reads the sockets' states as far as the cap needs them, and closes the sessions that must yield.
+  void refresh_send_queues(TimePoint now);
+  // Precedes each check of a token's share, which bytes that have long been delivered must not decide.
+  void refresh_congested_queues();
   void poll_send_queues();
   void accept_connections();
   // Returns whether a session from `peer` fits, which may take the slot of another.

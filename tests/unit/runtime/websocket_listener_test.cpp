@@ -22,13 +22,22 @@ struct ServerNode : Node {
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override {
     EXPECT_EQ(datagram.arrival_time, kNever) << "TCP's timestamp includes the wait behind a lost segment";
+    keep_connections(now);
     server.receive_datagram(now, datagram);
   }
-  void process_timeouts(TimePoint now) override { server.process_timeouts(now); }
+  void process_timeouts(TimePoint now) override {
+    keep_connections(now);
+    server.process_timeouts(now);
+  }
   [[nodiscard]] TimePoint get_next_timeout() const override { return server.get_next_timeout(); }
   void begin_shutdown(TimePoint /*now*/) override {}
+  // On a slow machine, they would otherwise time out while the test serves others.
+  void keep_connections(TimePoint now) {
+    if (now - renewal_time > 2s) server.renew_connections(renewal_time = now);
+  }
 
   Server server;
+  TimePoint renewal_time = kDistantPast;
 };
 
 // Without TLS. It reads only in read_input.
@@ -197,6 +206,19 @@ TEST_F(WebSocketListenerTest, TokenThatReadsNothingQueuesAtMostHalfOfTheCap) {
   run_until([&] { return listener.get_statistics().blocked_burst_count >= clients.size(); });
   check_playback();
   EXPECT_LT(max_queued_size, kCap * 700ms);
+}
+
+TEST_F(WebSocketListenerTest, DeliveredBytesOfOtherSessionsDoNotHoldBackAToken) {
+  for (int count = 0; count < 120; ++count) connect_client(kViewerAddress, 1).desired_rate = DataRate::from_kbps(30);
+  for (Client& client : clients) client.send_message(ServerHarness::encode_request(client));
+  for (Client& client : clients) {
+    client.request_packets(6);
+    run_until([&] {
+      client.read_input();
+      return client.packet_count == 6;
+    });
+  }
+  EXPECT_EQ(listener.get_statistics().blocked_burst_count, 0U);
 }
 
 }  // namespace
