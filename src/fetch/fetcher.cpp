@@ -165,6 +165,7 @@ void Fetcher::detect_pause(TimePoint now) {
 void Fetcher::receive_packet(TimePoint now, Path& path, const Datagram& datagram) {
   const PacketReceiver::Result result = packet_receiver_.receive_packet(now, path, datagram);
   schedule_timeout(result.timeout);
+  if (result.needs_certificate) send_probe(now, path.get_endpoint(), 0);
   if (!path.is_reliable()) state_.link.add_packet(now, path, result.job);
   if (result.manifest != nullptr) {
     state_.subscription.newest_segment = std::max(state_.subscription.newest_segment, result.manifest->header.segment);

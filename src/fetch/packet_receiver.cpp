@@ -32,11 +32,17 @@ PacketReceiver::Result PacketReceiver::receive_packet(TimePoint now, Path& path,
 
   part.senders[header->packet_index] = path.get_id();
   const PacketMask corrupt_packets = part.assembler.add_packet(*header, datagram.payload, datagram.origin, verifier_);
-  if (corrupt_packets != 0) {
+  bool is_lost = false;
+  if ((corrupt_packets & 1) != 0) {
+    result.needs_certificate = path.get_reputation().add_invalid_signature(now, verifier_);
+    is_lost = path.get_reputation().get_corruption_time() != now;
+    counts_.corrupt += is_lost ? 0 : 1;
+  } else {
     record_corruption(now, part, corrupt_packets);
-    result.timeout = now;
   }
-  if (job != nullptr && path.get_reputation().is_last_resort()) job->received &= ~(corrupt_packets & packet);
+  if (corrupt_packets != 0) result.timeout = now;
+  if (job != nullptr && (is_lost || path.get_reputation().is_last_resort()))
+    job->received &= ~(corrupt_packets & packet);
   if ((part.get_stored_mask() & packet) == 0) return result;
 
   const Manifest* manifest = part.assembler.get_manifest();

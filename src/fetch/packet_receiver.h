@@ -19,6 +19,7 @@ class PacketReceiver {
     const PendingJob* job = nullptr;     // Set if one was waiting for the packet.
     const Manifest* manifest = nullptr;  // Set if the packet is a verified manifest.
     const PartPointer* part = nullptr;   // Set if the packet completes a part.
+    bool needs_certificate = false;      // The packet is a manifest, and its key may be a new one.
   };
 
   PacketReceiver(Downloads& downloads, Paths& paths, const Verifier& verifier)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "fetch/pending_job.h"
 
@@ -34,18 +35,40 @@ class SenderReputation {
     is_corrupt_ = !is_last_resort_;
     last_corruption_time_ = now;
   }
+  // A named stream's record may have the signature of a key that the client does not know yet. It counts as corrupt
+  // once the sender has had several requests for the certificate. Returns whether to send another.
+  bool add_invalid_signature(TimePoint now, const Verifier& verifier) {
+    if (std::exchange(newest_key_, verifier.get_newest_key()) != verifier.get_newest_key())
+      certificate_request_count_ = 0;
+    const bool is_named = verifier.get_stream() != kDefaultStream;
+    if (is_named && now < next_certificate_request_time_) return false;
+    if (!is_named || certificate_request_count_ == kMaxCertificateRequestCount) {
+      add_corrupt_packet(now);
+      return false;
+    }
+    ++certificate_request_count_;
+    next_certificate_request_time_ = now + kCertificateRequestInterval;
+    return true;
+  }
   void record_job_end(const PendingJob& job) {
     const bool has_failed = 3 * std::popcount(job.packets & ~job.received) >= std::popcount(job.packets);
     failed_job_ratio_ += ((has_failed ? 1.0F : 0.0F) - failed_job_ratio_) / 4;
   }
 
  private:
+  // They outlast the longest round trip, and the time that a seeder's catalog needs to get a certificate.
+  static constexpr int kMaxCertificateRequestCount = 8;
+  static constexpr Duration kCertificateRequestInterval = 250ms;
+
   bool is_corrupt_ = false;
   bool is_last_resort_ = false;
   bool is_distrusted_ = false;
   float failed_job_ratio_ = 0;
   TimePoint excess_loss_time_ = kNever;
   TimePoint last_corruption_time_ = kDistantPast;
+  PublicKey newest_key_{};  // The client's, at the latest invalid signature.
+  int certificate_request_count_ = 0;
+  TimePoint next_certificate_request_time_ = kDistantPast;
 };
 
 }  // namespace braidcast

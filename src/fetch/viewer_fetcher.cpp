@@ -163,7 +163,8 @@ void ViewerFetcher::report_segment(bool is_played) {
 void ViewerFetcher::apply_status(TimePoint now, Path& path) {
   const Status& status = path.get_status();
   path.is_reliable() ? reliable_monitor_.add_status(now, path) : state_.link.add_status(now, path);
-  if (!receive_edge(now, status)) path.get_reputation().add_corrupt_packet(now);
+  if (!receive_edge(now, status) && path.get_reputation().add_invalid_signature(now, get_verifier()))
+    send_probe(now, path.get_endpoint(), 0);
   // A Status that has waited in the home link's queue shows what its sender held before that.
   const TimePoint time = now - (state_.may_delay_statuses() ? path.compute_status_delay(now) : 0us);
   if (path.is_reliable()) state_.link.record_entry_time(time);

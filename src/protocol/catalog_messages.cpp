@@ -188,6 +188,13 @@ ByteView encode_message(const CatalogMessage& message, const MessageKey& key, Me
       for (const StreamReport& report : message.reports) write_report(writer, report);
     });
   }
+  if (const std::optional<StreamMember>& member = message.member) {
+    writer.write_extension(ExtensionType::kStreamMember, [&] {
+      writer.write_member_record(member->record);
+      writer.write_u8(pack_flags(member->live_rate.has_value()));
+      if (member->live_rate) writer.write_rate(*member->live_rate);
+    });
+  }
   return finish_message(writer, key);
 }
 
@@ -207,6 +214,13 @@ std::optional<CatalogMessage> decode_control_message(ByteView payload) {
     for (Contact& contact : message.contacts) contact = {reader.read_endpoint(), reader.read_u32()};
   }
   reader.read_extensions([&](ExtensionType type, WireReader& value) {
+    if (type == ExtensionType::kStreamMember) {
+      StreamMember& member = message.member.emplace(StreamMember{value.read_member_record()});
+      bool is_live = false;
+      value.read_flags(is_live);
+      if (is_live) member.live_rate = value.read_rate();
+      return true;
+    }
     if (type != ExtensionType::kStreamReports) return false;
     message.reports.resize(message.kind == CatalogMessage::Kind::kLease ? 1 : message.digests.size());
     for (StreamReport& report : message.reports) report = read_report(value);

@@ -99,6 +99,14 @@ struct StreamReport {
   bool operator==(const StreamReport&) const = default;
 };
 
+// The sender's own record in one stream, for a seeder that does not carry that stream.
+struct StreamMember {
+  MemberRecord record;
+  std::optional<DataRate> live_rate;  // Unset unless the stream is live.
+
+  bool operator==(const StreamMember&) const = default;
+};
+
 // Between seeders. Authenticated with the pool's control key. A comparison has up to three summaries, in turn.
 struct CatalogMessage {
   enum class Kind : std::uint8_t { kFirstSummary, kSecondSummary, kFinalSummary, kLease };
@@ -113,6 +121,7 @@ struct CatalogMessage {
   Lease lease;                         // With kLease.
   std::vector<Contact> contacts;       // In a summary: the seeders that the sender has heard last.
   std::vector<StreamReport> reports;   // One for each digest or for the lease. Release 0.4.0 sends none.
+  std::optional<StreamMember> member;
 
   bool operator==(const CatalogMessage&) const = default;
 };

@@ -75,6 +75,10 @@ class Verifier {
   [[nodiscard]] bool has_key(const PublicKey& key) const;
   [[nodiscard]] bool verify_signature(ByteView message, const Signature& signature) const;
   [[nodiscard]] const PublicKey& get_public_key() const { return public_key_; }
+  // It changes when a certificate replaces the key of a named stream.
+  [[nodiscard]] const PublicKey& get_newest_key() const {
+    return certified_keys_ && !certified_keys_->empty() ? certified_keys_->front() : public_key_;
+  }
   [[nodiscard]] StreamNumber get_stream() const { return stream_; }
 
  private:

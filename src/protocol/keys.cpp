@@ -131,7 +131,9 @@ SeederKey derive_stream_seeder_key(const SeederKey& pool_key, const StreamCertif
 }
 
 Verifier make_verifier(const SeederKey& key, SignatureCache* cache) {
-  return Verifier(key.publisher_public_key, cache, key.stream);
+  return Verifier(
+      key.publisher_public_key, cache, key.stream,
+      key.certificate ? std::make_shared<const std::vector<PublicKey>>(key.certificate->list_keys()) : nullptr);
 }
 
 Credential derive_credential(const SeederKey& key, const Claims& claims) {

@@ -99,9 +99,13 @@ void StreamAnnouncer::receive_reply(TimePoint now, const Datagram& datagram) {
   }
 }
 
-// Seeders learn of a change at different times, so neither a replacement nor a withdrawal is undone.
+// Seeders learn of a change at different times, so neither a replacement nor a withdrawal is undone. A replacement that
+// was revoked may be followed by another of the same key.
 void StreamAnnouncer::update_signing_keys(const StreamCertificate& certificate, bool accepts_replaced_key) {
-  if (certificate.replaces_certificate(newest_certificate_) && verify_record(certificate, pool_verifier_)) {
+  const bool is_newer =
+      certificate.replaces_certificate(newest_certificate_) ||
+      (certificate.replaces_certificate(certificate_) && certificate.issue_unix_ms > newest_certificate_.issue_unix_ms);
+  if (is_newer && verify_record(certificate, pool_verifier_)) {
     newest_certificate_ = certificate;
     accepts_replaced_key_ = true;
   }

@@ -10,10 +10,14 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kDormancyTimeout = kRetentionDuration + 5s;
-// Each costs every seeder its heartbeats. A publisher and its standby may have several addresses each.
+// Each costs every seeder its heartbeats. A publisher and its standby may have two addresses and two keys each.
 constexpr std::size_t kMaxPublisherCount = 8;
 
-TimePoint get_entry_renewal_time(const std::pair<const Endpoint, CatalogStream::Publisher>& entry) {
+std::pair<Endpoint, PublicKey> make_publisher_key(const Announcement& announcement) {
+  return {announcement.endpoint, announcement.certificate.public_key};
+}
+
+TimePoint get_entry_renewal_time(const decltype(CatalogStream::publishers)::value_type& entry) {
   return entry.second.renewal_time;
 }
 
@@ -34,7 +38,7 @@ bool CatalogStream::is_dormant(TimePoint now) const { return now - get_renewal_t
 // A seeder that cannot hear a publisher gets another digest from its peers', and so learns of the renewals.
 std::uint32_t CatalogStream::compute_digest(TimePoint now) const {
   std::uint64_t digest = admission_number;
-  for (const auto& [endpoint, publisher] : publishers) {
+  for (const auto& [key, publisher] : publishers) {
     const bool is_silent = now - publisher.renewal_time >= kDormancyTimeout;
     digest = Random(digest ^ WireReader(publisher.announcement.signature).read_u64()).draw_bits() + (is_silent ? 1 : 0);
   }
@@ -43,7 +47,7 @@ std::uint32_t CatalogStream::compute_digest(TimePoint now) const {
 
 std::vector<Lease> CatalogStream::list_leases(TimePoint now) const {
   std::vector<Lease> leases;
-  for (const auto& [endpoint, publisher] : publishers) {
+  for (const auto& [key, publisher] : publishers) {
     // A lease does not age in transit, so one that is about to expire could circulate for good.
     if (const Duration age = now - publisher.renewal_time; age < kLeaseDuration - kDormancyTimeout)
       leases.push_back({publisher.announcement, age, admission_number});
@@ -54,7 +58,9 @@ std::vector<Lease> CatalogStream::list_leases(TimePoint now) const {
 std::vector<Endpoint> CatalogStream::list_publishers() const {
   std::vector<Endpoint> endpoints;
   endpoints.reserve(publishers.size());
-  for (const auto& [endpoint, publisher] : publishers) endpoints.push_back(endpoint);
+  for (const auto& [key, publisher] : publishers) {
+    if (endpoints.empty() || endpoints.back() != key.first) endpoints.push_back(key.first);
+  }
   return endpoints;
 }
 
@@ -72,11 +78,11 @@ LeaseResult Catalog::add_lease(TimePoint now, const Lease& lease) {
                               .first->second;
   stream.admission_number = std::min(stream.admission_number, lease.admission_number);
   const CatalogStream::Publisher publisher{announcement, now - lease.age};
-  const auto [entry, is_new] = stream.publishers.try_emplace(announcement.endpoint, publisher);
+  const auto [entry, is_new] = stream.publishers.try_emplace(make_publisher_key(announcement), publisher);
   if (publisher.renewal_time > entry->second.renewal_time) entry->second = publisher;
   if (stream.publishers.size() > kMaxPublisherCount)
     stream.publishers.erase(std::ranges::min_element(stream.publishers, {}, get_entry_renewal_time));
-  if (is_new && stream.publishers.contains(announcement.endpoint)) ++change_count_;
+  if (is_new && stream.publishers.contains(make_publisher_key(announcement))) ++change_count_;
   BRAIDCAST_ASSERT(streams_.size() <= kMaxStreamCount);
   return LeaseResult::kGranted;
 }
@@ -116,8 +122,9 @@ LeaseResult Catalog::resolve_conflict(TimePoint now, const Lease& lease) {
 void Catalog::renew_lease(TimePoint now, StreamNumber stream, const Endpoint& publisher) {
   const auto stream_entry = streams_.find(stream);
   if (stream_entry == streams_.end()) return;
-  auto& publishers = stream_entry->second.publishers;
-  if (const auto entry = publishers.find(publisher); entry != publishers.end()) entry->second.renewal_time = now;
+  for (auto& [key, entry] : stream_entry->second.publishers) {
+    if (key.first == publisher) entry.renewal_time = now;
+  }
 }
 
 void Catalog::withdraw_replaced_key(TimePoint now, StreamNumber stream, TimePoint end_time) {
@@ -130,10 +137,13 @@ void Catalog::remove_certificates(const std::function<bool(const StreamCertifica
   for (auto& [number, stream] : streams_) {
     change_count_ += std::erase_if(
         stream.publishers, [&](const auto& entry) { return is_invalid(entry.second.announcement.certificate); });
+    if (stream.publishers.empty() || !is_invalid(stream.certificate)) continue;
+    stream.certificate = stream.publishers.begin()->second.announcement.certificate;
+    // Its own predecessor was dropped at the replacement.
+    stream.accepts_replaced_key = !stream.certificate.find_replaced_key();
+    ++change_count_;
   }
-  change_count_ += std::erase_if(streams_, [&](const auto& entry) {
-    return entry.second.publishers.empty() || is_invalid(entry.second.certificate);
-  });
+  std::erase_if(streams_, [](const auto& entry) { return entry.second.publishers.empty(); });
 }
 
 void Catalog::expire_leases(TimePoint now) {
@@ -147,7 +157,7 @@ void Catalog::expire_leases(TimePoint now) {
 bool Catalog::has_announcement(const Announcement& announcement) const {
   const auto stream = streams_.find(announcement.certificate.get_stream());
   if (stream == streams_.end()) return false;
-  const auto entry = stream->second.publishers.find(announcement.endpoint);
+  const auto entry = stream->second.publishers.find(make_publisher_key(announcement));
   return entry != stream->second.publishers.end() && entry->second.announcement == announcement;
 }
 

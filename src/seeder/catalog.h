@@ -18,7 +18,9 @@ struct CatalogStream {
 
   StreamCertificate certificate;  // The newest. Some publishers may have the key that it replaces.
   std::uint64_t admission_number = 0;
-  std::map<Endpoint, Publisher> publishers;  // At least one.
+  // At least one. An answer from an address does not show which of the two keys its process has now, so an address has
+  // an entry for each key with which it was announced.
+  std::map<std::pair<Endpoint, PublicKey>, Publisher> publishers;
   StreamAdmission admission;
   StreamReport::State state = StreamReport::State::kAbsent;  // Of this seeder's replica.
   bool accepts_replaced_key = true;                          // Of `certificate`.
@@ -46,7 +48,7 @@ class Catalog {
   // The stream's records verify with its replaced key only until `end_time`, or an earlier call's.
   void withdraw_replaced_key(TimePoint now, StreamNumber stream, TimePoint end_time);
   void expire_leases(TimePoint now);
-  // Removes the publishers and the streams whose certificates are invalid.
+  // Removes the publishers whose certificates are invalid. A stream returns to its replaced key if that has any left.
   void remove_certificates(const std::function<bool(const StreamCertificate&)>& is_invalid);
 
   [[nodiscard]] bool has_announcement(const Announcement& announcement) const;

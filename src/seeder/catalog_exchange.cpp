@@ -16,6 +16,12 @@ constexpr std::size_t kFanOut = 6;
 // A cookie is valid in the period of its creation and in the next.
 constexpr Duration kCookiePeriod = 5s;
 
+const StreamReport* find_report(TimePoint now, const CatalogMessage& summary, const CatalogStream& stream) {
+  const auto digest = std::ranges::find(summary.digests, stream.compute_digest(now));
+  if (digest == summary.digests.end() || summary.reports.empty()) return nullptr;
+  return &summary.reports.at(digest - summary.digests.begin());
+}
+
 }  // namespace
 
 CatalogExchange::CatalogExchange(const CatalogConfig& config, Server& server)
@@ -38,6 +44,7 @@ void CatalogExchange::update_catalog(TimePoint now, std::span<const MemberRecord
                                      std::span<const Endpoint> peers) {
   catalog_.expire_leases(now);
   contacts_.expire_entries(now);
+  referrals_.expire_members(now);
   std::erase_if(peer_tags_, [&](const auto& entry) { return std::ranges::count(peers, entry.first) == 0; });
   for (const Endpoint& peer : peers) peer_tags_.try_emplace(peer, 0);
   catalog_.remove_certificates(
@@ -70,7 +77,9 @@ void CatalogExchange::update_catalog(TimePoint now, std::span<const MemberRecord
       recipients.try_emplace(peer, peer_tags_.at(peer));
     }
   }
-  const CatalogMessage summary = make_summary(now, Kind::kFirstSummary);
+  CatalogMessage summary = make_summary(now, Kind::kFirstSummary);
+  // The catalog does not have the default stream, so this also shows who carries it.
+  if (const auto entry = own_members_.find(kDefaultStream); entry != own_members_.end()) summary.member = entry->second;
   for (const auto& [endpoint, pool_tag] : recipients) send_message(now, {endpoint, pool_tag}, summary);
 }
 
@@ -123,6 +132,10 @@ void CatalogExchange::receive_message(TimePoint now, const Endpoint& source, con
     return;
   }
   if (const auto entry = peer_tags_.find(source); entry != peer_tags_.end()) entry->second = message.sender_tag;
+  if (const std::optional<StreamMember>& member = message.member;
+      member && (member->record.stream == kDefaultStream || catalog_.get_streams().contains(member->record.stream))) {
+    referrals_.add_member(now, *member);
+  }
   answer_summary(now, sender, message);
   contacts_.add_sender(now, sender);
   for (const Contact& contact : message.contacts) contacts_.add_referral(now, contact);
@@ -142,20 +155,34 @@ void CatalogExchange::answer_summary(TimePoint now, const Contact& sender, const
   if (message.kind == Kind::kFinalSummary) return;
   const bool is_first = message.kind == Kind::kFirstSummary;
   CatalogMessage summary = make_summary(now, is_first ? Kind::kSecondSummary : Kind::kFinalSummary);
+  if (const StreamMember* member = is_first ? draw_member(now, message) : nullptr) summary.member = *member;
   const bool needs_answer =
-      is_first && (has_other_reports || message.contacts.size() < CatalogMessage::kMaxContactCount);
+      is_first && (has_other_reports || summary.member || message.contacts.size() < CatalogMessage::kMaxContactCount);
   if (summary.digests == message.digests && !needs_answer) return;
   summary.echoed_cookie = message.cookie;
   send_message(now, sender, std::move(summary));
 }
 
+const StreamMember* CatalogExchange::draw_member(TimePoint now, const CatalogMessage& summary) {
+  const auto is_absent = [&](StreamNumber stream) {
+    if (stream == kDefaultStream) return !summary.member;
+    const auto entry = catalog_.get_streams().find(stream);
+    const StreamReport* report =
+        entry == catalog_.get_streams().end() ? nullptr : find_report(now, summary, entry->second);
+    return report != nullptr && report->state == StreamReport::State::kAbsent;
+  };
+  std::vector<const StreamMember*> members;
+  for (const auto& [stream, member] : own_members_) {
+    if (is_absent(stream)) members.push_back(&member);
+  }
+  return members.empty() ? nullptr : members[random_.draw_index(members.size())];
+}
+
 bool CatalogExchange::receive_summary_reports(TimePoint now, const Endpoint& source, const CatalogMessage& message) {
-  if (message.reports.empty()) return false;
   bool has_other_reports = false;
   for (const auto& [number, stream] : catalog_.get_streams()) {
-    const auto digest = std::ranges::find(message.digests, stream.compute_digest(now));
-    if (digest != message.digests.end())
-      has_other_reports |= receive_report(now, source, number, message.reports.at(digest - message.digests.begin()));
+    if (const StreamReport* report = find_report(now, message, stream))
+      has_other_reports |= receive_report(now, source, number, *report);
   }
   return has_other_reports;
 }

@@ -6,6 +6,7 @@
 #include "protocol/node.h"
 #include "seeder/catalog.h"
 #include "seeder/contact_list.h"
+#include "seeder/referral_table.h"
 #include "serve/server.h"
 
 namespace braidcast {
@@ -33,6 +34,11 @@ class CatalogExchange {
   void set_current(bool is_current) { is_current_ = is_current; }
   [[nodiscard]] bool is_current() const { return is_current_; }
 
+  // Of the streams that the seeder carries.
+  void set_own_members(std::map<StreamNumber, StreamMember> members) { own_members_ = std::move(members); }
+  // For the others.
+  [[nodiscard]] const auto& get_referrals() const { return referrals_.get_referrals(); }
+
   [[nodiscard]] Catalog& get_catalog() { return catalog_; }
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
   // The seeders that have sent the latest summaries.
@@ -43,6 +49,8 @@ class CatalogExchange {
   void receive_request(TimePoint now, const Datagram& datagram, const LeaseRequest& request);
   void receive_message(TimePoint now, const Endpoint& source, const CatalogMessage& message);
   void answer_summary(TimePoint now, const Contact& sender, const CatalogMessage& message);
+  // Returns its record in a random stream of those that the sender of `summary` does not carry, or null.
+  const StreamMember* draw_member(TimePoint now, const CatalogMessage& summary);
   // Returns whether any of them differs from this seeder's.
   bool receive_summary_reports(TimePoint now, const Endpoint& source, const CatalogMessage& message);
   // Returns whether the sender has something to learn from this seeder's report.
@@ -66,6 +74,8 @@ class CatalogExchange {
   Random random_;
   Catalog catalog_;
   ContactList contacts_;
+  std::map<StreamNumber, StreamMember> own_members_;
+  ReferralTable referrals_;
   // Of the configured peers, or 0 until one has been heard. Its address may pass to another pool.
   std::map<Endpoint, PoolTag> peer_tags_;
   bool is_current_ = false;

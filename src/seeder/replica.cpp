@@ -61,6 +61,15 @@ void Replica::set_certificate(const StreamCertificate& certificate, bool accepts
       LogEvent{LogEvent::Level::kInfo, fmt::format("accepting the key {:016x}", certificate.get_key().revocation_id)});
 }
 
+bool Replica::is_signed_by(const StreamCertificate& certificate) const {
+  const Verifier verifier(certificate.public_key, nullptr, get_stream(),
+                          std::make_shared<const std::vector<PublicKey>>(certificate.list_keys()));
+  const auto is_valid = [&](const auto& record) { return !record || verify_record(*record, verifier); };
+  return is_valid(position_.epoch_record) && is_valid(position_.ingest_record) && is_valid(position_.newest_commit) &&
+         std::ranges::all_of(store_.get_stored_segments().list_segments(),
+                             [&](SegmentNumber segment) { return is_valid(store_.get_window().find_commit(segment)); });
+}
+
 ReplicaStatistics Replica::get_statistics(TimePoint now) const {
   return {.stream_name = std::string(key_->get_stream_name()),
           .is_registered = is_registered(now),
@@ -389,23 +398,24 @@ bool Replica::update_content(TimePoint now) {
   if (now < clock_expiry_time_ && content_->key == key_ && content_->corruption_flags == corruption_flags &&
       content_->clock_epoch == clock_epoch && content_->window.shares_all_entries(store_.get_window()) &&
       content_->members == members_.get_members() && content_->is_accepting == is_accepting_ &&
-      content_->exceeds_admitted_rate == has_excess_rate && content_->is_live == is_live) {
+      content_->exceeds_admitted_rate == has_excess_rate && content_->live_rate.has_value() == is_live) {
     return false;
   }
   clock_expiry_time_ = now + kClockLifetime;
   const Duration drift = scale_duration(kClockLifetime + kSeederUpdateInterval, StreamClockBound::kMaxDrift);
   const bool has_open_stream = position_.newest_commit && !position_.newest_commit->flags.is_end_of_stream;
-  content_ = std::make_shared<const ServerContent>(ServerContent{.stream = get_stream(),
-                                                                 .window = store_.get_window(),
-                                                                 .members = members_.get_members(),
-                                                                 .clock_epoch = clock_epoch,
-                                                                 .clock_offset = offset.value_or(Duration{}) + drift,
-                                                                 .is_accepting = is_accepting_,
-                                                                 .corruption_flags = corruption_flags,
-                                                                 .has_open_stream = has_open_stream,
-                                                                 .key = key_,
-                                                                 .exceeds_admitted_rate = has_excess_rate,
-                                                                 .is_live = is_live});
+  content_ = std::make_shared<const ServerContent>(
+      ServerContent{.stream = get_stream(),
+                    .window = store_.get_window(),
+                    .members = members_.get_members(),
+                    .clock_epoch = clock_epoch,
+                    .clock_offset = offset.value_or(Duration{}) + drift,
+                    .is_accepting = is_accepting_,
+                    .corruption_flags = corruption_flags,
+                    .has_open_stream = has_open_stream,
+                    .key = key_,
+                    .exceeds_admitted_rate = has_excess_rate,
+                    .live_rate = is_live ? std::optional(store_.get_window().get_media_rate()) : std::nullopt});
   return true;
 }
 

@@ -83,8 +83,10 @@ class Replica : private FetchObserver {
 
   // For the start of the replica, and the end of a pause of the process.
   void restart_catch_up(TimePoint now);
-  // For a named stream. `certificate` is its present one, or replaces that.
+  // For a named stream. `certificate` is its present one, or one of the two replaces the other.
   void set_certificate(const StreamCertificate& certificate, bool accepts_replaced_key);
+  // Whether all that it holds verifies with `certificate`.
+  [[nodiscard]] bool is_signed_by(const StreamCertificate& certificate) const;
   void begin_drain(TimePoint now);
   // The seeder can send `upload_rate`, and its replicas divide the budgets for control messages.
   void set_upload_rate(DataRate upload_rate, std::size_t replica_count);

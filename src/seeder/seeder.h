@@ -94,6 +94,8 @@ class Seeder : public Node {
   [[nodiscard]] ReplicaStatistics get_stream_statistics(const Replica& replica) const;
   [[nodiscard]] ReplicaStatistics describe_host(std::span<const ReplicaStatistics> streams) const;
 
+  void update_referrals(TimePoint now);  // In seeder_referrals.cpp.
+
   // These are in seeder_streams.cpp.
   Replica& add_replica(const SeederKey& key, const std::vector<Endpoint>& publishers);
   // The part of the process's storage that belongs to the stream of `key`.
@@ -134,6 +136,7 @@ class Seeder : public Node {
   ReplicaSet replicas_;
   CatalogExchange catalog_exchange_;
   StreamAdmission default_admission_;
+  std::vector<StreamNumber> referred_streams_;  // The server has content for them, and the seeder no replica.
   DataSize unchecked_size_limit_;          // Of the media that it may receive before it must check its memory again.
   TimePoint contact_start_time_ = kNever;  // Since when it hears other servers.
   std::uint64_t applied_catalog_change_count_ = 0;

@@ -66,9 +66,11 @@ void Seeder::apply_catalog(TimePoint now) {
     const SeederKey& key = replica->get_key();
     const auto entry = catalog.get_streams().find(key.stream);
     if (!key.certificate) continue;
-    if (entry != catalog.get_streams().end() && (entry->second.certificate == key.certificate ||
-                                                 entry->second.certificate.replaces_certificate(*key.certificate))) {
-      continue;
+    if (entry != catalog.get_streams().end()) {
+      const StreamCertificate& certificate = entry->second.certificate;
+      if (certificate == key.certificate || certificate.replaces_certificate(*key.certificate)) continue;
+      // A replacement that is withdrawn before it has signed anything leaves the stream as it was.
+      if (key.certificate->replaces_certificate(certificate) && replica->is_signed_by(certificate)) continue;
     }
     ended_streams.push_back(key.stream);
     output_.emit_event(
@@ -79,10 +81,11 @@ void Seeder::apply_catalog(TimePoint now) {
   for (const auto& [number, stream] : catalog.get_streams()) {
     Replica* replica = replicas_.find_replica(number);
     if (replica == nullptr) continue;
-    replica->set_certificate(stream.certificate, stream.accepts_replaced_key);
     // A publisher whose key was withdrawn may still respond.
-    replica->get_publisher_client().set_publishers(now, stream.list_publishers(),
-                                                   /*keeps_responsive=*/!stream.certificate.find_replaced_key());
+    const bool has_one_key =
+        replica->get_key().certificate == stream.certificate && !stream.certificate.find_replaced_key();
+    replica->set_certificate(stream.certificate, stream.accepts_replaced_key);
+    replica->get_publisher_client().set_publishers(now, stream.list_publishers(), /*keeps_responsive=*/has_one_key);
     replicas_.update_timeout(*replica);
   }
   admit_streams(now);
@@ -128,6 +131,7 @@ void Seeder::update_catalog(TimePoint now) {
   if (std::exchange(measurement_unix_s_, unix_time_s) == unix_time_s) return;
   measure_streams(now);
   admit_streams(now);
+  update_referrals(now);
   const std::vector<Contact> contacts = catalog_exchange_.list_tagged_contacts();
   for (const auto& replica : replicas_.get_replicas()) {
     replica->get_publisher_client().set_contacts(now, contacts);

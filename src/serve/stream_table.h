@@ -68,8 +68,8 @@ class StreamTable {
       if (!slot.content) continue;
       const std::string_view name = slot.content->key ? slot.content->key->get_stream_name() : "";
       if (name >= first_name && claims.covers_stream(name))
-        entries.push_back({std::string(name), slot.content->is_live,
-                           slot.content->is_live ? slot.content->window.get_media_rate() : DataRate{}});
+        entries.push_back(
+            {std::string(name), slot.content->live_rate.has_value(), slot.content->live_rate.value_or(DataRate{})});
     }
     std::ranges::sort(entries, {}, &StreamListEntry::name);
     return entries;

@@ -26,8 +26,9 @@ struct RevocationList : RevocationStorage {
 class KeyReplacementTest : public testing::TestWithParam<int>, protected RevocationList, protected NodeNetwork {
  protected:
   KeyReplacementTest() {
-    first_seeder_ = &start_seeder(1, {.peers = make_endpoints({1, 2})});
-    for (int port = 2; port <= GetParam(); ++port) start_seeder(port, {.peers = make_endpoints({1, 2})});
+    for (int port = 1; port <= GetParam(); ++port)
+      seeders_[port] = &start_seeder(port, {.peers = make_endpoints({1, 2})});
+    first_seeder_ = seeders_[1];
     keys_.push_back(issue_stream_key(kKey, {.name = "league/a", .id = 5}));
     publish_stream(0);
     advance_time(3s);
@@ -40,14 +41,15 @@ class KeyReplacementTest : public testing::TestWithParam<int>, protected Revocat
                     {.key = keys_.at(key_index), .seeders = make_endpoints({1, 2})});
   }
   void watch_stream(int index) {
-    start_viewer(kViewerPort + index, {3}, select_stream(issue_viewer_token(kKey, 1, 0, {"league"}), "league/a"));
+    viewer_ =
+        &start_viewer(kViewerPort + index, {3}, select_stream(issue_viewer_token(kKey, 1, 0, {"league"}), "league/a"));
   }
-  void start_replacement() {
+  void start_replacement(Duration duration = 30s) {
     StreamCertificate certificate{.name = "league/a", .issue_unix_ms = keys_.size()};
     certificate.set_replaced_key(keys_.back().certificate.value());
     keys_.push_back(parse_stream_key(format_key(issue_stream_key(kKey, certificate))));
     publish_stream(static_cast<int>(keys_.size()) - 1);
-    advance_time(30s);
+    advance_time(duration);
   }
   void revoke_key(int key_index) {
     const std::uint64_t id = keys_.at(key_index).certificate.value().get_key().revocation_id;
@@ -71,7 +73,9 @@ class KeyReplacementTest : public testing::TestWithParam<int>, protected Revocat
     return first_seeder_->get_statistics().streams.at(0).epoch == record.epoch;
   }
 
+  std::map<int, Seeder*> seeders_;
   Seeder* first_seeder_;
+  Viewer* viewer_ = nullptr;  // The latest.
   std::vector<StreamKey> keys_;
 };
 
@@ -157,6 +161,44 @@ TEST_P(KeyReplacementTest, PublisherLearnsOfTheReplacementWithoutItsBootstrapSee
   const std::size_t played_count = get_observations(kViewerPort).played_labels.size();
   advance_time(5s);
   EXPECT_EQ(get_observations(kViewerPort).played_labels.size(), played_count + 5);
+}
+
+TEST_P(KeyReplacementTest, KeyThatSignsBeforeViewersKnowItMakesNoSeederCorrupt) {
+  // They ask for the certificate at different times.
+  for (int index = 1; index < 8; ++index) {
+    watch_stream(index);
+    advance_time(1500ms);
+  }
+  for (int index = 0; index < 3; ++index) {
+    start_replacement(3s);
+    kill_node(kPublisherPort + index);
+    advance_time(7s);
+  }
+  EXPECT_EQ(viewer_->get_statistics().corrupt_packet_count, 0);
+  for (int port = 1; port <= GetParam(); ++port)
+    EXPECT_EQ(seeders_[port]->get_statistics().server.corruption_report_count, 0);
+  expect_no_skip(0);
+}
+
+TEST_P(KeyReplacementTest, RevokingAnUnusedReplacementKeepsTheWindowAndAllowsAnother) {
+  start_replacement(5s);
+  revoke_key(1);
+  advance_time(8s);
+  EXPECT_THAT(get_observations(kPublisherPort + 1).exit_error, Optional(HasSubstr("was revoked")));
+  EXPECT_THAT(get_observations(1).log, testing::Not(HasSubstr("removed from the catalog")));
+  EXPECT_FALSE(accepts_epoch(keys_[1]));
+
+  keys_.push_back(keys_[0]);
+  start_replacement(5s);
+  for (int port = 1; port <= GetParam(); ++port) block_link(kPublisherPort, port);
+  block_link(kPublisherPort, 51);
+  advance_time(3s);
+  for (int port = 1; port <= GetParam(); ++port) unblock_link(kPublisherPort, port);
+  advance_time(6s);
+  EXPECT_GT(get_observations(kPublisherPort + 3).published_count, 0);
+  kill_node(kPublisherPort + 3);
+  advance_time(5s);
+  expect_no_skip(0);
 }
 
 INSTANTIATE_TEST_SUITE_P(PoolSizes, KeyReplacementTest, testing::Values(4, 12));

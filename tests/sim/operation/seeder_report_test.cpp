@@ -1,4 +1,6 @@
 // What a seeder with named streams knows and reports while it starts, is cut off, or has a stream that stopped.
+#include <gtest/gtest-spi.h>
+
 #include "sim/support/named_pool_fixture.h"
 
 namespace braidcast {
@@ -94,6 +96,31 @@ TEST_F(SeederReportTest, StoppedStreamIsNotListedAsLiveAndStaysStoppedAcrossRest
   EXPECT_THAT(list_streams({3}), ElementsAre(match_live_flag(true)));
 }
 
+TEST_F(SeederReportTest, SeederWithoutTheDefaultStreamRefersItsViewers) {
+  for (int port = 3; port <= 8; ++port) restart_seeder(port, {.publishers = {make_endpoint(kPublisherPort)}});
+  restart_seeder(9);
+  start_publisher(kPublisherPort, 'd');
+  advance_time(20s);
+  start_viewer(kViewerPort, {1});
+  start_viewer(kViewerPort + 1, {9});
+  advance_time(10s);
+  for (const int port : {kViewerPort, kViewerPort + 1}) {
+    EXPECT_THAT(get_observations(port).played_labels, MatchesRegex("d{7,}"));
+    EXPECT_EQ(get_observations(port).skipped_count, 0);
+  }
+}
+
+TEST_F(SeederReportTest, SeederThatRefusesAStreamListsItAndRefersItsViewers) {
+  restart_seeder(3, {.memory_size = DataSize{100'000}});
+  publish_stream(0);
+  advance_time(20s);
+  start_viewer(kViewerPort, {3}, make_token("league/0"));
+  EXPECT_THAT(list_streams({3}), ElementsAre(match_live_flag(true)));
+  advance_time(6s);
+  EXPECT_THAT(get_observations(kViewerPort).played_labels, MatchesRegex("a{7,}"));
+  EXPECT_EQ(get_observations(kViewerPort).skipped_count, 0);
+}
+
 TEST_F(SeederReportTest, CatalogDoesNotFollowAConfiguredPeerIntoAnotherPool) {
   publish_stream(0, {3});
   start_seeder(50, {.peers = make_endpoints({50})});
@@ -103,6 +130,25 @@ TEST_F(SeederReportTest, CatalogDoesNotFollowAConfiguredPeerIntoAnotherPool) {
   advance_time(10s);
   EXPECT_THAT(get_statistics(1).streams, ElementsAre(Field(&ReplicaStatistics::stream_name, "league/1")));
   EXPECT_THAT(get_statistics(3).streams, ElementsAre(Field(&ReplicaStatistics::stream_name, "league/0")));
+}
+
+TEST_F(SeederReportTest, KnownIssueSeederThatStartsWithAMovedPeerMergesTwoPools) {
+  start_seeder(50, {.peers = make_endpoints({50})});
+  advance_time(3s);
+  start_seeder(1, {.peers = make_endpoints({50})});
+  publish_stream(1, {50});
+  restart_seeder(4);
+  advance_time(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_statistics(3).streams.empty()), "empty");
+}
+
+TEST_F(SeederReportTest, KnownIssueWaitingViewerKnowsOnlyItsBootstrapSeeders) {
+  start_viewer(kViewerPort, {3}, make_token("league/0"));
+  advance_time(5s);
+  kill_node(3);
+  publish_stream(0);
+  advance_time(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_observations(kViewerPort).played_labels.empty()), "empty");
 }
 
 }  // namespace

@@ -16,7 +16,9 @@ TEST(CatalogMessagesTest, ReportsKeepRatesToFivePercentHoweverOftenTheyAreForwar
     const DataRate rate = DataRate::from_kbps(static_cast<double>(37 * index * index));
     message.reports.push_back({static_cast<StreamReport::State>(index % 4), index % 3 == 0, rate, rate});
   }
+  message.member = {{.endpoint = Endpoint::from_ipv4(1, 2)}, DataRate::from_kbps(4000)};
   const CatalogMessage decoded = encode_and_decode(message).value();
+  EXPECT_EQ(decoded.member, message.member);
   ASSERT_EQ(decoded.reports.size(), kMaxStreamCount);
   for (std::size_t index = 0; index < kMaxStreamCount; ++index) {
     const StreamReport& expected = message.reports[index];
