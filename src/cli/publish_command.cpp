@@ -6,6 +6,7 @@
 #include "cli/state_directory.h"
 #include "common/error.h"
 #include "protocol/wire.h"
+#include "runtime/logging/log.h"
 #include "runtime/revocation/revocation_database.h"
 #include "runtime/storage/commit_file.h"
 #include "runtime/storage/epoch_file.h"
@@ -95,7 +96,12 @@ int run_publish_command(const PublishOptions& options) {
   std::optional<RevocationDatabase> revocations;
   if (!config.key.certificate) config.revocation_storage = &revocations.emplace(state_directory, public_key);
   PublishSession session(role, config, options.input_location, options.seeders);
-  if (session.run_until_finished()) return kExitSuccess;
+  const bool has_succeeded = session.run_until_finished();
+  if (session.get_input().is_file_truncated()) {
+    log_error("--input was truncated or overwritten while it was read, so the stream lacks the rest of that file");
+    return kExitIncomplete;
+  }
+  if (has_succeeded) return kExitSuccess;
   return select_exit_status(session.get_publisher());
 }
 

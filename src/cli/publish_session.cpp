@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "protocol/media_digest.h"
 #include "runtime/address/interface_addresses.h"
 #include "runtime/monitoring/role_metrics.h"
 
@@ -9,6 +10,20 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kReadinessPollInterval = 20ms;
+
+// The key keeps seeders from recognizing a file that they know.
+std::uint64_t compute_keyed_fingerprint(const MacKey& digest_key, const Input& file) {
+  return std::max<std::uint64_t>(compute_mac(digest_key, file.get_file_fingerprint()), 1);
+}
+
+// The commit of another file would cause a useless read from the start.
+ExpectedMedia expect_commit(const std::optional<Commit>& commit, const MacKey& digest_key, const Input& file) {
+  if (!commit || commit->media_size == 0 || commit->file_fingerprint != compute_keyed_fingerprint(digest_key, file))
+    return {};
+  return {commit->media_size, [digest_key, digest = commit->digest](ByteView media) {
+            return compute_segment_digest(digest_key, media) == digest;
+          }};
+}
 
 PublisherConfig complete_config(PublisherConfig config, const Input& input, const Endpoint& local_endpoint) {
   // A seeder on loopback would tell the whole pool the loopback address.
@@ -19,9 +34,8 @@ PublisherConfig complete_config(PublisherConfig config, const Input& input, cons
   }
   config.is_input_finite = input.get_kind() != InputKind::kNetwork;
   if (input.get_kind() == InputKind::kFile) {
-    // The key keeps seeders from recognizing a file that they know.
     const MacKey key = derive_digest_key(derive_content_secret(config.key));
-    config.file = {std::max<std::uint64_t>(compute_mac(key, input.get_file_fingerprint()), 1), input.get_file_size()};
+    config.file = {compute_keyed_fingerprint(key, input), input.get_file_size()};
   }
   config.entropy = generate_secret();
   config.unix_time_offset = read_unix_time_offset();
@@ -55,6 +69,7 @@ void add_srt_metrics(const SrtStatistics& statistics, MonitorSnapshot& snapshot)
 PublishSession::PublishSession(const RoleConfig& role, const PublisherConfig& config, const std::string& input_location,
                                const std::vector<std::string>& seeder_addresses)
     : process_(role, kBusyPollInterval),
+      digest_key_(derive_digest_key(derive_content_secret(config.key))),
       input_(std::make_unique<Input>(input_location, read_clock, make_input_handler(), config.segment_duration)),
       publisher_(process_.get_loop(), enable_timestamps(process_.make_host_config()),
                  complete_config(config, *input_, role.host.socket.local_endpoint)),
@@ -96,7 +111,8 @@ void PublishSession::update_file_reading() {
   if (request.seek_offset) {
     ++restart_count_;
     input_duration_ = {};
-    input_ = std::make_unique<Input>(*input_, *request.seek_offset, read_clock, make_input_handler());
+    input_ = std::make_unique<Input>(*input_, *request.seek_offset, read_clock, make_input_handler(),
+                                     expect_commit(request.seek_commit, digest_key_, *input_));
     publisher_.get_node().restart_input();
     return update_file_reading();
   }

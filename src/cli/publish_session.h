@@ -19,6 +19,7 @@ class PublishSession {
   // Returns whether the stream ended, or the publisher shut down, without an error.
   bool run_until_finished();
   [[nodiscard]] const Publisher& get_publisher() { return publisher_.get_node(); }
+  [[nodiscard]] const Input& get_input() const { return *input_; }
 
  private:
   [[nodiscard]] InputEventHandler make_input_handler();
@@ -28,6 +29,7 @@ class PublishSession {
   [[nodiscard]] MonitorSnapshot take_snapshot();
 
   RoleProcess process_;
+  MacKey digest_key_;
   int restart_count_ = 0;  // Of a file. Events from before a restart may still be queued.
   std::unique_ptr<Input> input_;
   Duration input_duration_{};  // Of its segments so far.

@@ -255,11 +255,11 @@ Input::Input(const std::string& location, std::function<TimePoint()> read_clock,
 }
 
 Input::Input(const Input& original, std::uint64_t start_offset, std::function<TimePoint()> read_clock,
-             InputEventHandler handle_event)
+             InputEventHandler handle_event, const ExpectedMedia& expected)
     : segment_duration_(original.segment_duration_), file_(original.file_) {
   const SourceContext context{std::move(read_clock), std::move(handle_event)};
   FileSource file = *file_;
-  const std::uint64_t preroll_size = start_offset - file.seek_before(start_offset);
+  const std::uint64_t preroll_size = start_offset - file.seek_before(start_offset, expected);
   reader_ = std::make_unique<Reader>(std::make_unique<PacedSource>(std::move(file), context), context,
                                      segment_duration_, preroll_size);
 }
@@ -276,7 +276,9 @@ InputKind Input::get_kind() const { return reader_->get_kind(); }
 
 std::uint64_t Input::get_file_size() const { return file_->get_size(); }
 
-Sha256Digest Input::get_file_fingerprint() const { return file_->compute_fingerprint(); }
+Sha256Digest Input::get_file_fingerprint() const { return file_->get_fingerprint(); }
+
+bool Input::is_file_truncated() const { return file_ && file_->is_truncated(); }
 
 std::optional<SrtStatistics> Input::get_srt_statistics() const { return reader_->get_srt_statistics(); }
 

@@ -19,8 +19,9 @@ class Input {
         Duration segment_duration = kDefaultSegmentDuration);
   // Reads the regular file of `original` again, even if its path has been deleted or replaced. The first MediaChunk
   // begins at `start_offset`, which counts the bytes of all MediaChunks. The cuts are those of a read from the start.
+  // Without `expected`, it cannot tell that damage to whole packets has shifted that offset.
   Input(const Input& original, std::uint64_t start_offset, std::function<TimePoint()> read_clock,
-        InputEventHandler handle_event);
+        InputEventHandler handle_event, const ExpectedMedia& expected = {});
   // Joins the thread, which takes up to 100 ms.
   ~Input();
 
@@ -39,6 +40,8 @@ class Input {
   // Both require a regular file. The fingerprint covers its size, and its first and last MiB.
   [[nodiscard]] std::uint64_t get_file_size() const;
   [[nodiscard]] Sha256Digest get_file_fingerprint() const;
+  // Whether the input is a file that has ended early, because it was truncated or overwritten.
+  [[nodiscard]] bool is_file_truncated() const;
   // Why viewers do not get an intact stream from this input, or an empty string.
   [[nodiscard]] std::string get_problem() const;
   [[nodiscard]] std::optional<SrtStatistics> get_srt_statistics() const;

@@ -23,6 +23,12 @@ struct InputTransport {
   bool operator==(const InputTransport&) const = default;
 };
 
+// Recognizes the first `size` bytes from an offset of a file on. The default stands for unknown bytes.
+struct ExpectedMedia {
+  std::size_t size = 0;
+  std::function<bool(ByteView)> is_equal;
+};
+
 // Of all connections of an SRT input so far.
 struct SrtStatistics {
   std::int64_t received_count = 0;  // Of packets, with retransmissions.

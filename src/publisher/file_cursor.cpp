@@ -59,7 +59,7 @@ std::optional<Duration> FileCursor::measure_distance(const Commit& target) const
 }
 
 ReadRequest FileCursor::get_read_request(TimePoint now) const {
-  if (seek_offset_) return {.seek_offset = seek_offset_};
+  if (seek_offset_) return {.seek_offset = seek_offset_, .seek_commit = seek_commit_};
   const StreamTracker::Record* target = find_target();
   if (is_seeking())
     return {.unpaced_duration = std::max(measure_distance(target->commit).value_or(0s) - kCutTolerance, kCutTolerance)};

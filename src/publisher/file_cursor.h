@@ -9,6 +9,7 @@ namespace braidcast {
 struct ReadRequest {
   bool is_paused = false;
   std::optional<InputOffset> seek_offset;  // It continues there, after a call of Publisher::restart_input.
+  std::optional<Commit> seek_commit;       // The one that begins at `seek_offset`, if any.
   Duration unpaced_duration{};             // Segments of at least this total duration are needed at once.
 };
 

@@ -35,11 +35,11 @@ def send_clip(address, media, start_s=0, end_s=CLIP_DURATION_S):
                 time.sleep(interval_s)
 
 
-def check_srt_reconnection(deployment, viewer, path):
-    """A relay restarts within a group of pictures, so neither connection's sequence numbers show the loss."""
+def send_clip_through_two_relays(deployment, path, second_start_s):
+    """The publisher calls a relay, which is replaced at 2.3 s of the clip."""
     srt_address, udp_address = allocate_address(), allocate_address()
     publisher = start_network_publisher(deployment, f"srt://{srt_address}")
-    for start_s, end_s in ((0, 2.3), (2.7, CLIP_DURATION_S)):
+    for start_s, end_s in ((0, 2.3), (second_start_s, CLIP_DURATION_S)):
         relay = deployment.start_process("srt", ["srt-live-transmit", f"udp://{udp_address}",
                                                  f"srt://{srt_address}?mode=listener"])
         relay.wait_for_log("Accepted SRT target connection")
@@ -47,7 +47,19 @@ def check_srt_reconnection(deployment, viewer, path):
         if start_s == 0:
             relay.send_signal(signal.SIGKILL)
             publisher.wait_for_log(r"connection with \S+ closed")
-    publisher.wait_for_log("input has a gap")
+    return publisher
+
+
+def check_srt_repetition(deployment, viewer, path):
+    """The second connection has the same address, and begins with media that has been published."""
+    send_clip_through_two_relays(deployment, path, 1)
+    wait_until(lambda: viewer.output_path.stat().st_size >= path.stat().st_size, "the whole stream")
+    assert_same_bytes(viewer.output_path, path)
+
+
+def check_srt_reconnection(deployment, viewer, path):
+    """A relay restarts within a group of pictures, so neither connection's sequence numbers show the loss."""
+    send_clip_through_two_relays(deployment, path, 2.7).wait_for_log("input has a gap")
     wait_until(lambda: len(viewer.read_events("played")) >= CLIP_DURATION_S - 1, "playback after the gap")
     assert viewer.read_events("skipped")
 
@@ -76,6 +88,7 @@ def test_srt_delivers_what_it_has_received(tmp_path):
     checks = {
         "close": lambda *roles: check_srt_close(*roles, path),
         "reconnection": lambda *roles: check_srt_reconnection(*roles, path),
+        "repetition": lambda *roles: check_srt_repetition(*roles, path),
         "untimed_delivery": lambda *roles: check_srt_sender(*roles, path, "tsbpdmode=0"),
         "outage": lambda *roles: check_srt_sender(*roles, path, "latency=10000&peeridletimeo=30000", outage_s=7),
     }

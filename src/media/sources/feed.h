@@ -33,6 +33,11 @@ class Feed {
 
   // Returns whether `message` belongs to this feed. Forgets a sender that turns out not to send a copy.
   bool claim_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet);
+  // Whether `message` continues a new RTP sequence. That of a restarted sender can run into the numbers of its old
+  // feed.
+  [[nodiscard]] bool extends_new_sequence(const SenderMessage& message, const RtpPacket& packet) const {
+    return rtp_ && senders_.contains({message.sender, packet.ssrc}) && rtp_->extends_probation(packet);
+  }
   [[nodiscard]] bool has_received(const RtpPacket& packet) const { return rtp_ && rtp_->has_received(packet); }
   // Takes over the senders and the waiting packets of `copy`, which carries the same RTP stream.
   void merge_feed(const Feed& copy);

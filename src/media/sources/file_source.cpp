@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "common/error.h"
 #include "media/descriptor_wait.h"
 #include "media/ts/format_check.h"
@@ -12,6 +14,7 @@ namespace braidcast {
 namespace {
 
 constexpr std::size_t kFingerprintSampleSize = 1 << 20;
+constexpr Duration kRewriteTimeout = 10s;
 // Two segmenters agree within 6 s.
 constexpr std::uint64_t kPrerollSize = 7 * kMaxSegmentSize;
 
@@ -35,15 +38,23 @@ FileSource::FileSource(const std::string& path)
     Bytes prefix;
     while (!is_format_checked_) prefix = read_data({}).bytes;
     pending_bytes_ = std::move(prefix);
+    fingerprint_ = compute_fingerprint();
   }
 }
 
 FileData FileSource::read_data(Duration timeout) {
+  if (rewrite_wait_duration_) return wait_for_rewrite(timeout);
   if (!wait_for_descriptor(file_->get(), POLLIN, timeout)) return {};
   Bytes bytes = std::exchange(pending_bytes_, {});
   const ssize_t size = kind_ == InputKind::kFile ? pread(file_->get(), buffer_.data(), buffer_.size(), file_offset_)
                                                  : read(file_->get(), buffer_.data(), buffer_.size());
   if (size < 0 && errno != EAGAIN && errno != EINTR) throw UserError("cannot read input {}: {}", name_, format_errno());
+  // After the read, so that it also covers a truncation just before that.
+  if (kind_ == InputKind::kFile && is_format_checked_ && is_shorter()) {
+    pending_bytes_ = std::move(bytes);
+    rewrite_wait_duration_ = 0s;
+    return {};
+  }
   file_offset_ += std::max<ssize_t>(size, 0);
   bytes.insert(bytes.end(), buffer_.begin(), buffer_.begin() + std::max<ssize_t>(size, 0));
   if (!is_format_checked_) {
@@ -57,6 +68,23 @@ FileData FileSource::read_data(Duration timeout) {
   return {.bytes = std::move(bytes), .is_end = size == 0};
 }
 
+bool FileSource::is_shorter() const {
+  struct stat status {};
+  return fstat(file_->get(), &status) == 0 && std::cmp_less(status.st_size - start_offset_, size_);
+}
+
+// `cp` truncates its destination before it writes the same bytes again.
+FileData FileSource::wait_for_rewrite(Duration timeout) {
+  if (is_shorter() && rewrite_wait_duration_ < kRewriteTimeout) {
+    std::this_thread::sleep_for(timeout);
+    rewrite_wait_duration_ = rewrite_wait_duration_.value() + timeout;
+    return {};
+  }
+  *is_truncated_ = is_shorter() || compute_fingerprint() != fingerprint_;
+  if (!*is_truncated_) rewrite_wait_duration_.reset();
+  return {.is_end = *is_truncated_};
+}
+
 Sha256Digest FileSource::compute_fingerprint() const {
   const std::string size_text = std::to_string(size_);
   Bytes sample(size_text.begin(), size_text.end());
@@ -66,12 +94,18 @@ Sha256Digest FileSource::compute_fingerprint() const {
   return compute_sha256(sample);
 }
 
-std::uint64_t FileSource::seek_before(std::uint64_t media_offset) {
+std::uint64_t FileSource::seek_before(std::uint64_t media_offset, const ExpectedMedia& expected) {
   if (media_offset <= kPrerollSize) return 0;
   const std::size_t first_packet_offset = find_sync_candidate(pending_bytes_, 0);
   // Damage within the file has shifted the packets, so only a read from its start finds the offset.
   if (!has_sync_bytes(read_range(first_packet_offset + media_offset, kSyncByteCount * kTsPacketSize))) return 0;
+  // Damage to whole packets keeps their alignment.
+  if (expected.is_equal && !expected.is_equal(read_range(first_packet_offset + media_offset, expected.size))) return 0;
   const std::uint64_t offset = (media_offset - kPrerollSize) / kTsPacketSize * kTsPacketSize;
+  bool has_tables = false;  // Some files have them only at their start.
+  visit_packets(read_range(first_packet_offset + offset, kMaxSegmentSize),
+                [&](TsPacket packet) { has_tables |= packet.get_pid() == kPatPid; });
+  if (!has_tables) return 0;
   pending_bytes_.clear();
   file_offset_ = start_offset_ + static_cast<off_t>(first_packet_offset + offset);
   return offset;

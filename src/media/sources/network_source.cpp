@@ -71,6 +71,12 @@ void NetworkSource::route_message(const SenderMessage& message) {
   }
   const std::optional<RtpPacket> rtp_packet = parse_rtp_packet(message.bytes);
   auto feed = std::ranges::find_if(feeds_, [&](Feed& entry) { return entry.claim_message(message, rtp_packet); });
+  if (rtp_packet && feed != feeds_.end() && !feed->has_received(*rtp_packet)) {
+    const auto restarted_feed = std::find_if(std::next(feed), feeds_.end(), [&](const Feed& entry) {
+      return entry.extends_new_sequence(message, *rtp_packet);
+    });
+    if (restarted_feed != feeds_.end()) feed = restarted_feed;
+  }
   if (feed == feeds_.end()) {
     if (is_rtcp_packet(message.bytes)) return;
     if (feeds_.size() == kMaxFeedCount) {

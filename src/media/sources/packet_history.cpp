@@ -1,6 +1,7 @@
 #include "media/sources/packet_history.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "media/ts/stream_parser.h"
 #include "protocol/continuity.h"
@@ -18,6 +19,7 @@ constexpr Duration kMinLoopPeriod = 100ms;
 
 void PacketHistory::append_run(const PacketRun& run, TimePoint sender_start_time) {
   const TimePoint time = entries_.empty() ? run.ingest_time : std::max(run.ingest_time, entries_.back().time);
+  has_new_sender_ |= run.sender_change.has_value();
   visit_packets(run.packets, [&](TsPacket packet) {
     Entry entry{hash_packet(packet), time};
     if (packet.has_presentation_timestamp()) {
@@ -88,7 +90,8 @@ void PacketHistory::record_timestamp(TimePoint time, std::uint64_t timestamp) {
       return timestamp - std::chrono::round<Ticks>(duration).count();
     };
     outages_.push_back({subtract_duration(kMaxLag), subtract_duration(kDatingTolerance), time - kDatingTolerance});
-  } else if (time - last_timestamp_time_ > FillerGate::kOpenDuration) {
+  } else if (std::exchange(has_new_sender_, false) || time - last_timestamp_time_ > FillerGate::kOpenDuration) {
+    // An earlier copy passes over media without any pause.
     outages_.push_back({*last_timestamp_, timestamp, time});
   }
   if (!last_timestamp_ || subtract_timestamps(*last_timestamp_, timestamp) > kMaxSkew) rewind_time_ = time;

@@ -65,6 +65,7 @@ class PacketHistory {
   std::deque<Outage> outages_;
   std::optional<std::uint64_t> last_timestamp_;
   TimePoint last_timestamp_time_{};
+  bool has_new_sender_ = false;           // Since that timestamp.
   TimePoint rewind_time_ = kDistantPast;  // Or that of the first timestamp.
   MediaDetector media_detector_;
   PacketIndex media_end_index_ = 0;

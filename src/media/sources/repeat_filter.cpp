@@ -26,7 +26,7 @@ void RepeatFilter::change_sender(TimePoint start_time, const SenderLock& lock) {
   held_runs_.clear();
   held_marker_count_ = new_marker_count_ = 0;
   has_passed_runs_ = is_replay_ = false;
-  min_lag_ = Duration::max();
+  min_lag_.reset();
   if (history_.get_end_index() == lock.next_index.value_or(0)) {
     state_ = State::kLocked;
     continuity_.reset();
@@ -139,14 +139,14 @@ void RepeatFilter::complete_match(TimePoint time, const Match& match) {
       matches_, [&](const Match& other) { return fits_lock(time - history_.find_entry(other.next_index - 1)->time); });
   if (fits_lock(lag) && is_ambiguous) locked_lag_.reset();
   const bool is_proven = !has_passed_runs_ && (match.is_locked || fits_lock(lag));
-  if (lag >= -kMaxCopyLead && abs(lag) < abs(min_lag_)) min_lag_ = lag;
+  if (lag >= -kMaxCopyLead && (!min_lag_ || abs(lag) < abs(*min_lag_))) min_lag_ = lag;
   if (!is_proven && !matches_.empty()) return;
 
   matches_.clear();
   state_ = is_proven ? State::kLocked : State::kPassing;
   continuity_ = has_passed_runs_ ? Continuity::kBroken : Continuity::kContinuous;
   if (is_proven) return change_.reset();
-  change_.value().omitted_duration = std::max<Duration>(is_replay_ ? lag : lag - min_lag_, 0s);
+  change_.value().omitted_duration = std::max<Duration>(is_replay_ ? lag : lag - min_lag_.value_or(lag), 0s);
 }
 
 void RepeatFilter::release_runs(std::vector<PacketRun>& output) {

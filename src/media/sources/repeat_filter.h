@@ -71,8 +71,8 @@ class RepeatFilter {
   TimePoint min_new_time_ = kDistantPast;  // Earlier packets are old media even without a match.
   bool has_passed_runs_ = false;           // Of this sender.
   // Only the estimate depends on these.
-  bool is_replay_ = false;  // The sender has probably restarted its clip, or reconnected to a loop.
-  Duration min_lag_{};      // Of the complete matches.
+  bool is_replay_ = false;           // The sender has probably restarted its clip, or reconnected to a loop.
+  std::optional<Duration> min_lag_;  // Of the complete matches, except those that are too far ahead.
   // For the next run that passes.
   std::optional<Continuity> continuity_;
   std::optional<SenderChange> change_;

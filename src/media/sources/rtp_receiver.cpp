@@ -58,6 +58,12 @@ bool RtpReceiver::has_received(const RtpPacket& packet) const {
   return entry != digests_.end() && entry->second == packet.digest;
 }
 
+bool RtpReceiver::has_conflict(const RtpPacket& packet) const {
+  if (digests_.contains(packet.sequence_number)) return !has_received(packet);
+  const auto entry = passed_digests_.find(extend_sequence_number(packet));
+  return entry != passed_digests_.end() && entry->second != packet.digest;
+}
+
 void RtpReceiver::merge_receiver(const RtpReceiver& copy) {
   expect_copies();
   for (const auto& [number, run] : copy.payloads_) {
@@ -111,6 +117,8 @@ std::optional<PacketRun> RtpReceiver::take_payload(TimePoint now) {
     run.ingest_time = std::min(arrival_time, get_next_arrival_time());
     if (!std::exchange(is_on_probation_, false) && missing_count > 0) run.continuity = Continuity::kAfterLoss;
     next_sequence_number_ = number + 1;
+    passed_digests_.emplace(number, run.rtp_digest);
+    if (passed_digests_.size() > kMaxMisorder) passed_digests_.erase(passed_digests_.begin());
     return run;
   }
   return std::nullopt;

@@ -37,9 +37,11 @@ class RtpReceiver {
   [[nodiscard]] bool is_in_sequence(const RtpPacket& packet) const;
   // Whether a copy of `packet` arrived in the last second.
   [[nodiscard]] bool has_received(const RtpPacket& packet) const;
-  // Whether another packet with its sequence number did.
-  [[nodiscard]] bool has_conflict(const RtpPacket& packet) const {
-    return digests_.contains(packet.sequence_number) && !has_received(packet);
+  // Whether another packet with its sequence number did, or is so recent in sequence that `packet` would pass for late.
+  [[nodiscard]] bool has_conflict(const RtpPacket& packet) const;
+  // Whether `packet` directly follows the first packets, which have yet to be passed on.
+  [[nodiscard]] bool extends_probation(const RtpPacket& packet) const {
+    return is_on_probation_ && !payloads_.empty() && extend_sequence_number(packet) == payloads_.rbegin()->first + 1;
   }
   // Adds the waiting packets of `copy`. They are all that it has received if it is younger than kMergeTimeout.
   void merge_receiver(const RtpReceiver& copy);
@@ -68,6 +70,7 @@ class RtpReceiver {
   std::map<std::int64_t, PacketRun> payloads_;
   std::map<std::int64_t, PacketRun>::node_type stray_payload_;  // The latest, which its successor can still confirm.
   std::unordered_map<std::uint16_t, std::size_t> digests_;      // By sequence number.
+  std::map<std::int64_t, std::size_t> passed_digests_;  // Of the latest payloads that it has returned, at any age.
   std::deque<std::pair<TimePoint, std::uint16_t>> digest_expiry_times_;
 };
 

@@ -129,6 +129,7 @@ class SrtSource : public NetworkSource {
 
  private:
   struct Connection {
+    std::string sender;  // Unique, because a new connection can have the address of the previous one.
     std::optional<std::uint32_t> next_sequence_number;
     SrtArrivalClock arrival_clock;
     Duration latency{};
@@ -331,16 +332,15 @@ class SrtSource : public NetworkSource {
     const Duration age = connection.arrival_clock.compute_age(
         connection.activity_time,
         {Duration{control.srctime}, Duration{srt_connection_time(socket)}, Duration{srt_time_now()}}, bytes);
-    SenderMessage message{.sender = poller_.get_peers().at(socket),
-                          .bytes = std::move(bytes),
-                          .arrival_time = connection.activity_time - age,
-                          .is_numbered = true};
-    // A caller reconnects to the same address, and the numbers of two connections are unrelated.
-    if (!connection.next_sequence_number) {
-      message.continuity = Continuity::kNewSender;
+    if (connection.sender.empty()) {
+      connection.sender = fmt::format("{} (SRT connection {})", poller_.get_peers().at(socket), ++sender_count_);
       connection.latency = read_option(socket, SRTO_RCVLATENCY) * 1ms;
     }
-    message.delay = connection.latency;
+    SenderMessage message{.sender = connection.sender,
+                          .bytes = std::move(bytes),
+                          .arrival_time = connection.activity_time - age,
+                          .is_numbered = true,
+                          .delay = connection.latency};
     const auto number = static_cast<std::uint32_t>(control.pktseq);
     if (std::exchange(connection.next_sequence_number, (number + 1) & kSequenceNumberMask).value_or(number) != number) {
       message.continuity = last_message_age_ >= kMinBacklogAge ? Continuity::kBroken : Continuity::kAfterLoss;
@@ -356,6 +356,7 @@ class SrtSource : public NetworkSource {
   std::future<std::set<std::string>> scanned_hosts_;
   std::map<SRTSOCKET, Connection> connections_;
   SrtStatistics statistics_;
+  int sender_count_ = 0;
   int negotiated_latency_ms_ = 0;  // The highest so far.
   Duration last_message_age_{};
   TimePoint update_time_ = kDistantPast;

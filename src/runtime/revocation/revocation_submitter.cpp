@@ -66,8 +66,10 @@ void RevocationSubmitter::receive_datagram(TimePoint now, const Datagram& datagr
   has_answer_ = true;
   progress.answer_time = now;
   if (message->kind == Kind::kSaved) {
-    submissions_[index].server_ids.insert(message->server_id);
+    submissions_[index].server_ids.insert(get_first_server_id(message->server_id));
     submissions_[index].sources.insert(datagram.source);
+  } else {
+    record_server_id(progress, get_first_server_id(message->server_id));  // Unlike a kSaved, it is never relayed.
   }
   if (progress.unanswered_send_times.erase(index) != 0)
     progress.queue.emplace_back(now + kRetryInterval + kRetryDelayPerRevocation * std::ssize(progress.queue), index);
@@ -91,6 +93,20 @@ void RevocationSubmitter::process_timeouts(TimePoint now) {
 void RevocationSubmitter::begin_shutdown(TimePoint /*now*/) {
   send_time_ = kNever;
   output_.emit_event(FinishedEvent{});
+}
+
+void RevocationSubmitter::record_server_id(Progress& progress, std::uint64_t server_id) {
+  progress.server_id = get_first_server_id(progress.server_id.value_or(server_id));
+  if (server_id == progress.server_id) return;
+  first_server_ids_[server_id] = *progress.server_id;
+  for (Submission& submission : submissions_) {
+    if (submission.server_ids.erase(server_id) != 0) submission.server_ids.insert(*progress.server_id);
+  }
+}
+
+std::uint64_t RevocationSubmitter::get_first_server_id(std::uint64_t server_id) const {
+  while (first_server_ids_.contains(server_id)) server_id = first_server_ids_.at(server_id);
+  return server_id;
 }
 
 // A repeated submission gets the same ID.

@@ -25,7 +25,7 @@ class RevocationSubmitter : public Node {
  public:
   RevocationSubmitter(const RevocationSubmitterConfig& config, NodeOutput& output);
 
-  // The fewest server processes that have saved any one revocation, up to kMinRevocationCopyCount.
+  // The fewest servers that have saved any one revocation, up to kMinRevocationCopyCount.
   [[nodiscard]] std::size_t get_copy_count() const;
   // Whether the confirmations of every revocation came from two listed addresses.
   [[nodiscard]] bool has_independent_confirmations() const;
@@ -50,10 +50,14 @@ class RevocationSubmitter : public Node {
     std::map<std::size_t, TimePoint> unanswered_send_times;
     // The IDs are unpredictable, so that neither an old answer nor another server's confirms anything.
     std::map<std::uint32_t, std::size_t> indexes_by_submission_id;
-    TimePoint answer_time = kNever;  // Until the first answer, that of the first submission.
+    std::optional<std::uint64_t> server_id;  // The first with which this address has itself answered.
+    TimePoint answer_time = kNever;          // Until the first answer, that of the first submission.
   };
 
   [[nodiscard]] bool is_finished(TimePoint now) const;
+  // A restarted server has a new ID, but the same file.
+  void record_server_id(Progress& progress, std::uint64_t server_id);
+  [[nodiscard]] std::uint64_t get_first_server_id(std::uint64_t server_id) const;
   std::uint32_t assign_submission_id(const Endpoint& server, std::size_t index, Progress& progress) const;
   void fill_window(TimePoint now, const Endpoint& server, Progress& progress);
 
@@ -62,6 +66,7 @@ class RevocationSubmitter : public Node {
   MacKey submission_id_key_;
   std::vector<Submission> submissions_;
   std::map<Endpoint, Progress> servers_;
+  std::map<std::uint64_t, std::uint64_t> first_server_ids_;  // By the later IDs of the same servers.
   bool has_answer_ = false;
   TimePoint send_time_ = kDistantPast;
 };

@@ -512,6 +512,36 @@ TEST_F(FeedCopyTest, CopyThatBeginsWithinAnOutageOfTheFirstSenderPlaysNoOlderMed
   EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == expected);
 }
 
+TEST_F(FeedCopyTest, CopyThatIsOver1SecondAheadContinuesAtTheNextByte) {
+  encode_until(12s);
+  const Datagrams originals = datagrams;
+  for (const Duration lead : {1150ms, 1500ms, 1900ms}) {
+    datagrams = originals;
+    datagrams.erase(find_datagram(8s), datagrams.end());
+    add_copy(originals, 3s, -lead);
+    const SegmentRecorder recorder = ingest_datagrams(datagrams);
+    EXPECT_TRUE(recorder.join_media() == join_datagrams(originals));
+    EXPECT_THAT(recorder.gaps, IsEmpty());
+  }
+}
+
+TEST_F(FeedCopyTest, LateCopyDoesNotFillWhatAnEarlierOneHasPassedOver) {
+  encode_until(30s);
+  const Datagrams originals = datagrams;
+  datagrams.erase(find_datagram(23s), datagrams.end());
+  datagrams.erase(datagrams.begin(), find_datagram(8s));
+  add_copy(originals, 0s, 6s);
+  std::erase_if(datagrams, [](const TimedDatagram& each) { return each.sender == "copy" && each.time / 1s == 20; });
+  std::uint64_t last_timestamp = 0;
+  visit_packets(ingest_datagrams(datagrams).join_media(), [&](TsPacket packet) {
+    if (packet.get_pid() != builder.video_pid || !packet.starts_unit()) return;
+    const std::uint64_t timestamp = parse_decoding_timestamp(packet).value();
+    EXPECT_GE(timestamp, last_timestamp);
+    last_timestamp = timestamp;
+  });
+  EXPECT_GT(last_timestamp, 29 * 90'000);
+}
+
 TEST_F(FeedCopyTest, CopyWithAMeasuredLagContinuesWithoutABreak) {
   encode_until(32s);
   const Datagrams originals = datagrams;

@@ -170,6 +170,21 @@ TEST(RtpTest, ReordersAcrossAWrapAndContinuesAfterLossOrARestart) {
   EXPECT_THAT(read_values(source), ElementsAre(0, 1, 2, 3, kLoss, 5, 6, kNewSender, 7, 8, kNewSender, 9, 10));
 }
 
+TEST(RtpTest, SenderThatRestartsSlightlyBehindLosesNoPacket) {
+  for (const Duration pause : {400ms, 3000ms}) {
+    for (const int step_back : {1, 30, 100}) {
+      ScriptedSource source;
+      std::vector<int> expected = make_sequence(350);
+      for (int index = 0; index < 200; ++index)
+        source.add_message(index * 20ms, "encoder", make_rtp_datagram(index, index));
+      for (int index = 200; index < 350; ++index)
+        source.add_message(4s + pause + index * 100us, "encoder", make_rtp_datagram(index - step_back, index));
+      expected.insert(expected.begin() + 200, kNewSender);
+      EXPECT_EQ(read_values(source), expected) << step_back << " packets behind";
+    }
+  }
+}
+
 TEST(RtpTest, IgnoresLateDuplicatesStrayPacketsAndRtcp) {
   ScriptedSource source;
   Bytes report = make_rtp_datagram(50, 999);

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "media/input.h"
+#include "media/sources/file_source.h"
 #include "media/sources/paced_source.h"
 #include "media/ts/filler_gate.h"
 #include "stream_builder.h"
@@ -210,6 +211,46 @@ TEST(UnpacedInputTest, SeeksToAMediaOffsetAlsoBehindBytesThatFormNoPacket) {
         file.path, [] { return TimePoint{}; }, [](const InputEvent&) {});
     for (const std::size_t size : {5001 * kTsPacketSize, kTsPacketSize})
       EXPECT_TRUE(std::ranges::equal(read_whole_input(original, media.size() - size), ByteView(media).last(size)));
+  }
+}
+
+TEST(FileSourceTest, SeeksOnlyWhereItFindsTheExpectedBytesAndTables) {
+  const Bytes clip = read_file_bytes(get_sample_path("gop_1s.ts"));
+  Bytes media;
+  while (media.size() < 9 * kMaxSegmentSize) append_bytes(media, clip);
+  const std::size_t offset = media.size() - 5001 * kTsPacketSize;
+  const auto seek_in_file = [&](const Bytes& content) {
+    const TemporaryPath file;
+    std::ofstream(file.path).write(reinterpret_cast<const char*>(content.data()), std::ssize(content));
+    const ByteView expected = ByteView(content).subspan(content.size() - (media.size() - offset), 100 * kTsPacketSize);
+    return FileSource(file.path).seek_before(
+        offset, {expected.size(), [&](ByteView bytes) { return std::ranges::equal(bytes, expected); }});
+  };
+  EXPECT_GT(seek_in_file(media), 0);
+  Bytes content = media;
+  content.insert(content.begin() + std::ssize(clip), kTsPacketSize, 0);
+  EXPECT_EQ(seek_in_file(content), 0);
+  content = media;
+  for (std::size_t index = 100 * kTsPacketSize; index < content.size(); index += kTsPacketSize) {
+    if (TsPacket(&content[index]).get_pid() == kPatPid) ts_set_pid(&content[index], kNullPid);
+  }
+  EXPECT_EQ(seek_in_file(content), 0);
+}
+
+TEST(FileSourceTest, ContinuesAfterATruncationOnlyIfTheFileGetsItsContentBack) {
+  const Bytes content = read_file_bytes(get_sample_path("gop_1s.ts"));
+  for (const Bytes& new_content : {content, Bytes(content.size())}) {
+    const TemporaryPath file;
+    std::filesystem::copy_file(get_sample_path("gop_1s.ts"), file.path);
+    FileSource source(file.path);
+    Bytes media = source.read_data(1ms).bytes;
+    std::filesystem::resize_file(file.path, 0);
+    for (int attempt = 0; attempt < 3; ++attempt) EXPECT_FALSE(source.read_data(1ms).is_end);
+    std::ofstream(file.path).write(reinterpret_cast<const char*>(new_content.data()), std::ssize(new_content));
+    for (FileData data; !data.is_end; append_bytes(media, data.bytes)) data = source.read_data(1ms);
+    EXPECT_EQ(source.is_truncated(), new_content != content);
+    EXPECT_EQ(media.size() < content.size(), source.is_truncated());
+    EXPECT_TRUE(std::equal(media.begin(), media.end(), content.begin()));
   }
 }
 

@@ -71,6 +71,23 @@ TEST_F(RevocationSubmitterTest, CountsNeitherASecondAddressNorAServerThatCannotS
   EXPECT_EQ(run_submitter(), 1);
 }
 
+TEST_F(RevocationSubmitterTest, CountsARestartedServerOnce) {
+  // Server 1 is alone, and has a new ID from its third submission on.
+  pool_.is_blocked = [this, count = 0](const GossipPool::Message& datagram) mutable {
+    const RevocationMessage message = decode_control_message<RevocationMessage>(datagram.payload).value();
+    if (message.kind != RevocationMessage::Kind::kSubmission) return false;
+    const std::uint64_t id = ++count < 3 ? 1 : 2;
+    for (int copy = 0; copy < 4; ++copy) {  // The pool's links are lossy.
+      for (const auto kind : {RevocationMessage::Kind::kSaved, RevocationMessage::Kind::kAccepted}) {
+        pool_.send_message(GossipPool::get_endpoint(1), datagram.source,
+                           {.kind = kind, .server_id = id, .submission_id = message.submission_id});
+      }
+    }
+    return true;
+  };
+  EXPECT_EQ(run_submitter(), 1);
+}
+
 TEST_F(RevocationSubmitterTest, ReachesAnHonestSeederAfterADishonestOneHasConfirmedTwice) {
   addresses_[1] = GossipPool::get_endpoint(2);
   make_first_server_dishonest(/*outage_duration=*/1s);
