@@ -89,8 +89,7 @@ void StreamTracker::update_locks(TimePoint now) {
                   (clock != clock_offsets_.end() ? clock->second : config_.clock_offset)};
     RunState& run = runs[commit.run];
     PathState& path = paths[commit.descriptor.epoch];
-    const bool is_declared =
-        config_.declared_feed_delay || commit.flags.is_delay_declared || commit.feed.has_flow(flow_);
+    const bool is_declared = is_delay_declared(commit);
     const auto get_known_lag = [&] { return is_declared ? path.measured_lag.value_or(0s) : path.measured_lag; };
     if (const std::optional<Duration> lag = measure_lag(record, is_declared ? nullptr : run.record))
       path.measured_lag = lag;

@@ -91,6 +91,10 @@ class StreamTracker {
   [[nodiscard]] Duration get_feed_delay() const { return config_.declared_feed_delay.value_or(transport_delay_); }
   [[nodiscard]] std::uint32_t get_flow() const { return flow_; }
   [[nodiscard]] bool is_input_remuxed() const { return is_input_remuxed_; }
+  // Whether an operator or a common flow states the lag behind the publisher of `commit`.
+  [[nodiscard]] bool is_delay_declared(const Commit& commit) const {
+    return config_.declared_feed_delay || commit.flags.is_delay_declared || commit.feed.has_flow(flow_);
+  }
   [[nodiscard]] bool has_seen_feed_start() const { return feed_start_time_.has_value(); }
   // The newest that satisfies `predicate`, or null.
   [[nodiscard]] const Record* find_record(const std::function<bool(const Record&)>& predicate) const;

@@ -91,6 +91,11 @@ class Planner {
   [[nodiscard]] bool is_dated() const {
     return predecessor_.ingest_time || record_.is_proven() || record_.is_lag_measured;
   }
+  [[nodiscard]] bool has_matched_epoch() const {
+    return context_.tracker.find_record([&](const Record& each) {
+      return each.commit.descriptor.epoch == commit_.descriptor.epoch && (each.lock || each.search.has_match());
+    }) != nullptr;
+  }
   [[nodiscard]] bool is_iteration_unknown() const { return is_looping_ && !record_.known_lag && !record_.is_proven(); }
   // Whether comparisons have refuted every lag above that of the lock, or regular timestamps would show such a copy.
   [[nodiscard]] bool is_lock_latest() const {
@@ -335,6 +340,9 @@ class Planner {
       return std::nullopt;
     if (involves_file() && !is_step_plausible(segment) && interval >= 0s) return Gap{interval};
     LagRange lags = record_.lags;
+    // No comparison of bytes bounds the delay of another encoder, and none refutes its declared one.
+    if (is_other_encoder(segment, step) && !is_step_plausible(segment) && !has_matched_epoch())
+      lags.min = (context_.tracker.is_delay_declared(commit_) ? kKnownLag : kUnknownLag).min;
     // It follows the predecessor at the latest alignment.
     if (is_lock_latest()) lags.max = std::clamp(interval, kDatingTolerance, lags.max);
     std::optional<Gap> gap = measure_unproven_gap(commit_, interval, step, lags);
@@ -349,7 +357,7 @@ class Planner {
       gap = Gap{duration, 0s, std::max(duration + kDatingTolerance, duration > 0s ? interval - record_.lags.min : 0s)};
     }
     if (!gap && interval > -kCutTolerance && is_other_encoder(segment, step))
-      gap = Gap{interval, 0s, interval - record_.lags.min};
+      gap = Gap{interval, 0s, interval - lags.min};
     if (!gap)
       return segment.offset >= context_.withdrawn_offset && !may_hide_late_copy() ? std::optional(Gap{}) : std::nullopt;
     if (resembles_restarted_encoder()) gap->duration = interval;

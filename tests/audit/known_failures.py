@@ -43,10 +43,6 @@ def permit_websocket_adaptation(record):
     return dataclasses.replace(record, permitted_gaps=record.permitted_gaps + gaps)
 
 
-def ignore_declared_delay(record):
-    return dataclasses.replace(record, has_unrelated_feeds=True)
-
-
 def permit_one_more_skip_in_each_fade(record):
     return dataclasses.replace(record, permitted_gaps=[
         dataclasses.replace(gap, max_duration_s=gap.max_duration_s + 1.1) for gap in record.permitted_gaps])
@@ -76,8 +72,6 @@ KNOWN_FAILURES = [
     KnownFailure("WebSocket viewers skip after their link has become both lossy and distant",
                  ("websocket_link_changes", "browser_websocket_link_changes"), ("continuity", "recovery", "screen"),
                  permit_websocket_adaptation),
-    KnownFailure("a takeover from another encoder has bounds 13 s apart despite a declared delay",
-                 ("declared_independent_encoders",), ("gap_bounds",), ignore_declared_delay),
     KnownFailure("a browser needs over 2 s to reconnect after an outage of its link",
                  ("browser_viewer_faults", "browser_missed_takeovers"), ("deadline", "continuity", "screen"),
                  permit_slow_browser_reconnection),

@@ -141,7 +141,6 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
 
   int unproven_count = 0;
   int hole_count = 0;
-  bool has_short_input = false;  // So an earlier copy may have had the predecessor before it.
   bool has_pool_restarted = false;
   bool are_lags_known = !is_other_branch;
   for (const Epoch& epoch : epochs_) {
@@ -151,7 +150,6 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
                       (is_between(epoch) || is_other_branch || epoch.first->media.start_time > range.start_time);
     has_pool_restarted |= is_between(epoch) && epoch.follows_pool_restart;
     are_lags_known &= epoch.knows_lag || (!is_between(epoch) && epoch.first->media.start_time <= range.start_time);
-    has_short_input |= epoch.predecessor != nullptr && !has_input_before(epoch, kPromisedCopyLag + kLockDuration);
   }
 
   BreakAllowance allowance;
@@ -175,7 +173,7 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
   const bool has_other_encoder = source_.get_encoder(1) != 0;
   const bool is_lag_unknown = !are_lags_known && (!timeline_.get_config().declares_feed_delays || has_other_encoder) &&
                               (has_irregular_timestamps || allowance.stall_duration > 0s ||
-                               undeclared_lag_ > kPromisedDatingError || (has_other_encoder && has_short_input));
+                               undeclared_lag_ > kPromisedDatingError || has_other_encoder);
   // With declared delays, a match beyond the dating error may still be a copy or a loop that has yet to repeat.
   const int lag_count = is_lag_unknown ? 2 : static_cast<int>(allowance.permits_estimate);
   allowance.max_width += unproven_count * (undeclared_lag_ + (kPromisedCopyLag + kPromisedDatingError) * lag_count);

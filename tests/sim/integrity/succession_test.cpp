@@ -908,6 +908,58 @@ TEST(SuccessionTest, OtherEncoderLosesNothingByTheComparisonWithAVeryLateCopy) {
   }
 }
 
+// The backup encoder has its own clock, and delivers each event `lead` earlier.
+SuccessionResult simulate_backup_encoder(Duration start_time, Duration lead, std::optional<Duration> feed_delay) {
+  return simulate_succession({{{.kill_time = 20'500ms, .input_duration = 40s, .feed_delay = feed_delay},
+                               {.start_time = start_time,
+                                .lag = -lead,
+                                .input_duration = 40s,
+                                .encoder = 1,
+                                .timestamp_offset = 1h,
+                                .is_standby = true,
+                                .feed_delay = feed_delay}},
+                              28s});
+}
+
+TEST(SuccessionTest, BoundsCoverTheUndeclaredDelayOfAnotherEncoder) {
+  for (const Duration lead : {0s, 2s, 10s}) {
+    const SuccessionResult result = simulate_backup_encoder(1s, lead, std::nullopt);
+    const auto first = std::ranges::find(result.played_frames, 1, [](const auto& each) { return each.frame.encoder; });
+    ASSERT_NE(first, result.played_frames.end());
+    expect_bounded_gap(result, kFrameDuration * first->frame.index - 20s, 1s + kUnknownLag.max);
+  }
+}
+
+TEST(SuccessionTest, DeclaredDelayOfAnotherEncoderKeepsTheBoundsNarrow) {
+  for (const Duration start_time : {-4s, 15s}) {
+    const SuccessionResult result = simulate_backup_encoder(start_time, 0s, 0s);
+    expect_bounded_gap(result, 0s, 1s + 2 * kDatingTolerance);
+  }
+}
+
+// Its bytes share nothing with the stream's, so only an omission of 12 s at every such takeover would avoid this.
+TEST(SuccessionTest, KnownIssueSlowerBackupEncoderRepeatsPictures) {
+  const SuccessionResult result = simulate_backup_encoder(1s, -3s, std::nullopt);
+  const auto first = std::ranges::find(result.played_frames, 1, [](const auto& each) { return each.frame.encoder; });
+  ASSERT_NE(first, result.played_frames.end());
+  if (first->frame.index <= first[-1].frame.index) GTEST_SKIP() << "expected failure: pictures repeat";
+}
+
+TEST(SuccessionTest, KnownIssueEarlyCopyInTheFirstIterationOfALoopOmitsItSilently) {
+  const PublisherPlan primary{.kill_time = 6500ms, .input_duration = 30s, .loop_duration = 10s};
+  const PublisherPlan standby{
+      .start_time = 1s, .lag = -10s, .input_duration = 30s, .loop_duration = 10s, .is_standby = true};
+  const SuccessionResult result = simulate_succession({{primary, standby}, 36s});
+  if (sum_played_duration(result, 0) < 30s && result.gaps.empty())
+    GTEST_SKIP() << "expected failure: an iteration is missing without a gap";
+}
+
+TEST(SuccessionTest, KnownIssueCopyBeyondTheComparedLagRepeatsMedia) {
+  const SuccessionResult result = simulate_succession(
+      {{{.kill_time = 6500ms, .input_duration = 8s}, {.start_time = 7s, .lag = 50s, .input_duration = 8s}}, 64s});
+  if (sum_played_duration(result, 0) > 8s) GTEST_SKIP() << "expected failure: the copy is played again";
+}
+
 TEST(SuccessionTest, LoopedInputContinuesInTheSameIteration) {
   for (const InputKind kind : {kFile, kPipe}) {
     const SuccessionResult result =

@@ -1,0 +1,17 @@
+# A takeover in a loop's first iteration can omit or repeat it silently
+
+Recorded as a limit in [unknown-lag.md](../unknown-lag.md). A review objected that a `gap` from 0 is true both for a punctual copy and for one that is whole iterations early. It is still open.
+
+**Attempt.** `is_unique` required 12.75 s of input before the commit for a match at the expected time too, as it does for a late match, and the gap's maximum covered that lag. The early copy then had a true gap.
+
+| effect | evidence, all simulated |
+| --- | --- |
+| Ordinary takeovers reported a gap of 0 to 12.4 s with nothing missing. It took only a publisher that had restarted within 13 s, on a feed that never loops. | `KnownIssueTest.TakeoverCanCostASegment` broke `deadline` for all 21 viewers. |
+| An exact gap after two takeovers became 11.0 to 23.7 s. | `ViewerThatIsCutOffAcrossTwoTakeoversReportsAllThatItMissed` |
+| The loop itself got worse. The returning primary used to add the omitted iteration. It now lost 10 s, with a report. | `TakeoverFromAnEarlyCopyOfALoopCompletesTheEncodersExactBytes` |
+| Scenarios with a needless gap or a wide bound rose from 3 to 6. | Seeds 1100001 to 1100300 of `copies` |
+
+The copy that is whole iterations late still repeated them, because only an omission of 12 s avoids that. The change was reverted: it makes gaps common and wide on sound feeds, to report an omission that needs a loop, an
+undeclared lag of whole iterations and a takeover within its first iteration. `--feed-delay-ms` avoids it.
+
+**Test.** `SuccessionTest.KnownIssueEarlyCopyInTheFirstIterationOfALoopOmitsItSilently`.
