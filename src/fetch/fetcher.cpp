@@ -137,6 +137,11 @@ void Fetcher::receive_datagram(TimePoint now, const Datagram& datagram) {
   detect_pause(now);
   const auto type = static_cast<MessageType>(datagram.payload[0]);
   if (type == MessageType::kWelcome) return receive_welcome(now, datagram);
+  if (has_message_type(datagram.payload, ControlType::kNotice) && handshaker_.is_authentic(datagram.payload)) {
+    const std::optional<Notice> notice = decode_control_message<Notice>(datagram.payload);
+    if (notice && notice->commit) receive_commit(now, *notice->commit);
+    return;
+  }
   if (type == MessageType::kRefusal) {
     const std::optional<Refusal> refusal = decode_message<Refusal>(datagram.payload);
     if (refusal && handshaker_.is_own_refusal(now, datagram.source, *refusal)) {

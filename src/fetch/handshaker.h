@@ -46,7 +46,7 @@ class Handshaker {
 
   // Whether `refusal` answers a Hello that was sent to `source`.
   [[nodiscard]] bool is_own_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) const;
-  // Whether a seeder of this pool wrote the Welcome in `payload`, at whatever time.
+  // Whether a seeder of this pool wrote the Welcome or Notice in `payload`, at whatever time.
   [[nodiscard]] bool is_authentic(ByteView payload) const { return verify_mac(payload, handshake_key_); }
 
   void start_session(TimePoint now) {

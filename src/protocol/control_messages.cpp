@@ -125,7 +125,10 @@ void read_fields(WireReader& reader, Heartbeat& heartbeat) {
   heartbeat.pool_tag = reader.read_u32();
   reader.read_record_extensions(heartbeat.member_extensions);
   reader.read_extensions([&](ExtensionType type, WireReader& value) {
-    return read_forwarded_reports(type, value, heartbeat.corruption_reports);
+    if (type != ExtensionType::kEarlierSegment)
+      return read_forwarded_reports(type, value, heartbeat.corruption_reports);
+    heartbeat.earlier_segment = value.read_u64();
+    return heartbeat.earlier_segment != 0;
   });
   reader.skip_mac();
 }
@@ -320,6 +323,8 @@ ByteView encode_message(const Heartbeat& heartbeat, const MessageKey& key, Messa
   writer.write_u32(heartbeat.pool_tag);
   writer.write_record_extensions(heartbeat.member_extensions);
   write_forwarded_reports(writer, heartbeat.corruption_reports);
+  if (heartbeat.earlier_segment != 0)
+    writer.write_extension(ExtensionType::kEarlierSegment, [&] { writer.write_u64(heartbeat.earlier_segment); });
   return finish_message(writer, key);
 }
 

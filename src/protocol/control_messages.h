@@ -110,6 +110,9 @@ struct Heartbeat {
   PoolTag pool_tag = 0;
   // The publisher copies them into the seeder's record, whether or not it knows them.
   MemberRecord::Extensions member_extensions;
+  // While `epoch` is 0: the highest number of an earlier replica or a saved end of this stream, or 0. The key that
+  // signed it may be withdrawn, so it has no evidence.
+  SegmentNumber earlier_segment = 0;
 
   bool operator==(const Heartbeat&) const = default;
 };

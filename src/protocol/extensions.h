@@ -22,6 +22,7 @@ enum class ExtensionType : std::uint8_t {
   kWebSocketUrl = 64,
   kQualityReport = 66,
   kReplacedKey = 68,
+  kEarlierSegment = 72,
   kStreamReports = 80,
   kStreamMember = 82,
   kTest = 254,  // No release assigns it a meaning, like the GREASE values of RFC 8701.

@@ -36,6 +36,8 @@ constexpr SegmentNumber kMaxEpochJitter = 100'000;
 // The numbers left to a predecessor that is cut off and still active: two days of the default segments, and four hours
 // of the shortest. The Unix time in microseconds leaves far more, unless the wall clock has gone back.
 constexpr SegmentNumber kEpochStride = 180'000;
+// The Unix time of the year 2112. A seeder's word cannot raise the numbers beyond what JSON readers keep exact.
+constexpr SegmentNumber kMaxEarlierSegment = SegmentNumber{1} << 52;
 // How far the saved discontinuity count leads that of the stream. The minimum leaves time for the write.
 constexpr std::uint32_t kMinDiscontinuityMargin = 2;
 constexpr std::uint32_t kMaxDiscontinuityMargin = 12;
@@ -117,6 +119,8 @@ bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbea
       record->descriptor.segment > announced_segment_.segment && verify_record(*record, verifier_)) {
     announced_segment_ = record->descriptor;
   }
+  if (heartbeat.earlier_segment < kMaxEarlierSegment)
+    earlier_segment_ = std::max(earlier_segment_, heartbeat.earlier_segment);
   save_checkpoint(heartbeat);
   // The seeders that have only just learned of that epoch may be the first to report it.
   is_higher_epoch_stopped_ |= heartbeat.is_epoch_stopped && heartbeat.epoch == highest_epoch_;
@@ -350,7 +354,8 @@ void EpochController::save_number(SegmentNumber number) {
 void EpochController::begin_epoch(StreamTime stream_time, SegmentNumber previous_segment) {
   const auto unix_time_us =
       static_cast<SegmentNumber>(std::max<std::int64_t>(stream_time.time_since_epoch().count(), 0));
-  const SegmentNumber known_number = std::max({highest_epoch_, saved_number_, get_newest_commit_segment()});
+  const SegmentNumber known_number =
+      std::max({highest_epoch_, saved_number_, earlier_segment_, get_newest_commit_segment()});
   raise_epoch(std::max(unix_time_us, known_number + kEpochStride) + random_.draw_index(kMaxEpochJitter));
   EpochRecord record{highest_epoch_, previous_segment};
   sign_record(record, signer_);

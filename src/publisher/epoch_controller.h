@@ -80,7 +80,7 @@ constexpr bool is_active(EpochState state) { return state >= EpochState::kFirstP
 const char* describe_epoch_state(EpochState state);
 
 // Decides when a publisher becomes active and when it steps down. It follows the majority of the seeders for whether
-// another publisher is at work, and only signed records for epochs and segment numbers.
+// another publisher is at work, and only signed records for other epochs and their segments.
 class EpochController {
  public:
   // The references must outlive the controller.
@@ -151,6 +151,7 @@ class EpochController {
   std::uint32_t saved_discontinuity_count_ = 0;
   SegmentDescriptor saved_checkpoint_;
   SegmentNumber highest_epoch_ = 0;
+  SegmentNumber earlier_segment_ = 0;  // The highest of a Heartbeat. It only raises the number of an own epoch.
   std::optional<Commit> newest_commit_;
   SegmentDescriptor announced_segment_;
   SegmentNumber named_segment_ = 0;             // The newest predecessor in an epoch record.

@@ -39,6 +39,7 @@ bool StreamPosition::accept_epoch_report(TimePoint now, const EpochReport& epoch
 }
 
 void StreamPosition::add_evidence(Heartbeat& heartbeat, bool includes_open_segment) const {
+  if (epoch == 0) heartbeat.earlier_segment = earlier_segment;
   heartbeat.epoch_record = epoch_record;
   heartbeat.newest_commit = newest_commit;
   const bool is_proven = (epoch_record && epoch_record->epoch == epoch) || get_newest_commit_segment() >= epoch;

@@ -15,6 +15,7 @@ struct StreamPosition {
   std::optional<EpochRecord> epoch_record;  // May be that of a lower epoch.
   std::optional<Commit> newest_commit;
   std::optional<IngestRecord> ingest_record;  // That of the highest segment.
+  SegmentNumber earlier_segment = 0;          // See Heartbeat. It alone is not verified.
   TimePoint next_epoch_report_time = kDistantPast;
 
   // Each takes verified input.

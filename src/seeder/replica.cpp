@@ -39,6 +39,7 @@ Replica::Replica(const ReplicaConfig& config, const Server& server, UplinkProber
                 .verifier = verifier_,
                 .entropy = derive_secret(config.entropy, "fetcher")},
                output_, *this),
+      position_{.earlier_segment = config.earlier_segment},
       members_(verifier_),
       store_(output_),
       publisher_client_({control_key_, config.entropy, config.publishers, config.advertised_endpoint, config.upload_cap,

@@ -33,6 +33,7 @@ struct ReplicaConfig {
   PoolTag pool_tag = 0;
   std::optional<WebSocketUrl> websocket_url;
   PublicKey pool_public_key{};
+  SegmentNumber earlier_segment = 0;  // See Heartbeat.
 };
 
 struct ReplicaStatistics {
@@ -103,6 +104,9 @@ class Replica : private FetchObserver {
   [[nodiscard]] DataSize compute_size() const { return store_.get_window().compute_size(); }
   [[nodiscard]] const std::shared_ptr<const std::vector<MemberRecord>>& get_members() const {
     return members_.get_members();
+  }
+  [[nodiscard]] SegmentNumber get_highest_segment() const {
+    return std::max(position_.next_segment, position_.earlier_segment);
   }
   [[nodiscard]] const SeederKey& get_key() const { return *key_; }
   [[nodiscard]] bool is_registered(TimePoint now) const;

@@ -105,6 +105,8 @@ class Seeder : public Node {
   void apply_catalog(TimePoint now);
   void update_catalog(TimePoint now);
   void measure_streams(TimePoint now);
+  // See Heartbeat::earlier_segment.
+  [[nodiscard]] SegmentNumber find_earlier_segment(StreamNumber stream) const;
   // Starts and stops replicas until they are those of the catalog that fit.
   void admit_streams(TimePoint now);
   void start_replicas(TimePoint now);
@@ -133,7 +135,11 @@ class Seeder : public Node {
   UplinkProber prober_;
   RevocationExchange revocations_;
   ViewerCounter viewer_counter_{control_key_, capped_output_, config_.unix_time_offset};
+  // A copy of the saved ones, for the servers of all threads.
+  std::shared_ptr<const std::vector<Commit>> final_commits_ =
+      std::make_shared<std::vector<Commit>>(config_.final_commit_storage.saved_commits);
   ReplicaSet replicas_;
+  std::vector<std::pair<StreamNumber, SegmentNumber>> removed_replicas_;  // With their highest numbers, oldest first.
   CatalogExchange catalog_exchange_;
   StreamAdmission default_admission_;
   std::vector<StreamNumber> referred_streams_;  // The server has content for them, and the seeder no replica.

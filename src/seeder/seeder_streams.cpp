@@ -32,13 +32,18 @@ Replica& Seeder::add_replica(const SeederKey& key, const std::vector<Endpoint>& 
       .site = config_.site,
       .pool_tag = config_.pool_tag,
       .websocket_url = config_.websocket_url,
-      .pool_public_key = config_.key.publisher_public_key};
+      .pool_public_key = config_.key.publisher_public_key,
+      .earlier_segment = find_earlier_segment(key.stream)};
   return replicas_.add_replica(std::make_unique<Replica>(config, server_, prober_, capped_output_));
 }
 
 FinalCommitStorage Seeder::make_final_commit_storage(const SeederKey& key) {
   FinalCommitStorage storage;
-  const Verifier verifier = make_verifier(key, config_.signature_cache);
+  // The key that a certificate replaces may have signed the end.
+  const Verifier verifier = key.certificate
+                                ? Verifier(config_.key.publisher_public_key, config_.signature_cache, key.stream,
+                                           std::make_shared<std::vector<PublicKey>>(key.certificate->list_keys()))
+                                : make_verifier(key, config_.signature_cache);
   std::ranges::copy_if(config_.final_commit_storage.saved_commits, std::back_inserter(storage.saved_commits),
                        [&](const Commit& commit) { return verify_record(commit, verifier); });
   storage.save_commits = [this, stream = key.stream](std::span<const Commit> commits) {
@@ -46,12 +51,29 @@ FinalCommitStorage Seeder::make_final_commit_storage(const SeederKey& key) {
     std::erase_if(all_commits, [&](const Commit& commit) { return commit.descriptor.stream == stream; });
     all_commits.insert(all_commits.end(), commits.begin(), commits.end());
     all_commits.erase(all_commits.begin(), all_commits.end() - std::min(std::ssize(all_commits), kMaxSavedCommitCount));
+    final_commits_ = std::make_shared<std::vector<Commit>>(all_commits);
     if (save_commits) save_commits(all_commits);
   };
   return storage;
 }
 
+// The default stream has one key, so its viewers can always prove their epoch.
+SegmentNumber Seeder::find_earlier_segment(StreamNumber stream) const {
+  if (stream == kDefaultStream) return 0;
+  SegmentNumber segment = 0;
+  for (const auto& [number, highest_segment] : removed_replicas_) {
+    if (number == stream) segment = std::max(segment, highest_segment);
+  }
+  for (const Commit& commit : config_.final_commit_storage.saved_commits) {
+    if (commit.descriptor.stream == stream) segment = std::max(segment, commit.descriptor.segment);
+  }
+  return segment;
+}
+
 void Seeder::remove_replica(TimePoint now, StreamNumber stream) {
+  std::erase_if(removed_replicas_, [&](const auto& each) { return each.first == stream; });
+  if (std::ssize(removed_replicas_) == kMaxSavedCommitCount) removed_replicas_.erase(removed_replicas_.begin());
+  removed_replicas_.emplace_back(stream, replicas_.find_replica(stream)->get_highest_segment());
   for (ContentSink* sink : sinks_) sink->remove_stream(now, stream);
   replicas_.remove_replica(stream);
   update_upload_rates();

@@ -128,6 +128,7 @@ void Server::receive_datagram(TimePoint now, const Datagram& datagram) {
   const auto type = static_cast<MessageType>(datagram.payload[0]);
   if (type == MessageType::kRequest) receive_request(now, datagram);
   if (type == MessageType::kHello) receive_hello(now, datagram);
+  if (has_message_type(datagram.payload, ControlType::kEpochReport)) send_final_commit(now, datagram);
 }
 
 std::optional<ForwardedReport> Server::accept_corruption_report(TimePoint now, const Datagram& datagram) {

@@ -124,6 +124,8 @@ class Server final : public ContentSink {
   [[nodiscard]] const SeederKey* find_stream_key(const Datagram& datagram) const;
   // For the stream that `datagram` names.
   [[nodiscard]] std::optional<Refusal::Reason> find_denial(const Datagram& datagram, const Claims& claims) const;
+  // Answers the EpochReport of a viewer that has missed the end of its stream. In server_final_commit.cpp.
+  void send_final_commit(TimePoint now, const Datagram& datagram);
   void refuse_hello(TimePoint now, const Datagram& datagram, const Hello& hello, Refusal::Reason reason);
   // Whether the grants of a stream's clients may grow.
   [[nodiscard]] bool is_accepting(const ServerContent& content) const {

@@ -17,6 +17,7 @@ struct HostState {
   std::shared_ptr<const std::vector<MemberRecord>> neighbors;  // The seeders that count viewers. May be null.
   DataRate replica_rate;    // What the thread receives for all streams but one. Only the first thread runs replicas.
   bool has_catalog = true;  // False until it has the pool's streams and revocations, and while it hears no server.
+  std::shared_ptr<const std::vector<Commit>> final_commits;  // Of the streams that have ended. May be null.
 
   bool operator==(const HostState&) const = default;
 };

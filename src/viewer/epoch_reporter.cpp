@@ -27,12 +27,25 @@ void EpochReporter::add_welcome(TimePoint now, const Endpoint& seeder, const Wel
   const std::optional<Commit>& commit = welcome.newest_commit;
   const SegmentNumber epoch = std::max(welcome.clock.epoch, commit ? commit->descriptor.epoch : 0);
   // After a restart of all servers, only the viewers can tell the next publisher where the stream has stopped.
-  if (epoch < fetcher_.get_state().subscription.newest_epoch && now >= compute_due_time(commit))
+  if (epoch < fetcher_.get_state().subscription.newest_epoch && now >= compute_due_time(commit)) {
     send_epoch_report(seeder, welcome.process_id);
+  } else if (!commit && !welcome.has_open_stream) {
+    request_final_commit(now, seeder);
+  }
   if (epoch != 0) recorded_commit_.reset();
   if (!recorded_commit_) return;
   recorded_commit_due_time_ = std::min(recorded_commit_due_time_, now + kRecordedCommitDelay);
   seeders_without_epoch_.emplace_back(seeder, welcome.process_id);
+}
+
+void EpochReporter::request_final_commit(TimePoint now, const Endpoint& seeder) {
+  const std::span<const Commit> commits = fetcher_.get_recent_commits();
+  if (commits.empty() || commits.back().flags.is_end_of_stream || now < compute_due_time(std::nullopt) ||
+      now < next_request_time_)
+    return;
+  next_request_time_ = now + kSendInterval;
+  // No process has the ID 0, so no seeder adopts the epoch.
+  send_epoch_report(seeder, 0);
 }
 
 void EpochReporter::send_recorded_commit(TimePoint now) {

@@ -16,6 +16,8 @@ class EpochReporter {
   // Call it when a sender has announced a segment.
   void report_epoch_to_senders(TimePoint now);
   void add_welcome(TimePoint now, const Endpoint& seeder, const Welcome& welcome);
+  // For a seeder that does not have the stream. If the viewer has missed its end, the seeder may have saved that.
+  void request_final_commit(TimePoint now, const Endpoint& seeder);
 
  private:
   // From when the viewer's epoch counts as stopped. `other` is the newest commit of a lower epoch, if one is known.
@@ -27,6 +29,7 @@ class EpochReporter {
   TimePoint recorded_commit_due_time_ = kNever;
   std::vector<std::pair<Endpoint, ProcessId>> seeders_without_epoch_;  // Not yet sent `recorded_commit_`.
   TimePoint next_send_time_ = kDistantPast;
+  TimePoint next_request_time_ = kDistantPast;
 };
 
 }  // namespace braidcast

@@ -283,6 +283,7 @@ void Viewer::handle_refusal(TimePoint now, const Endpoint& source, const Refusal
     fetcher_.get_quality_meter().record_stream_state(false);
     selector_.record_stream_absence(now);
     playout_->record_stream_absence(now);
+    epoch_reporter_->request_final_commit(now, source);
   }
   refusals_.add_refusal(now, source, refusal);
 }

@@ -30,7 +30,7 @@ class ServerNode : public Node {
       : server(config.server, output), post_call_(config.post_call) {}
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override {
-    if (has_message_type(datagram.payload, ControlType::kEpochReport)) return forward_epoch_report(now, datagram);
+    if (has_message_type(datagram.payload, ControlType::kEpochReport)) forward_epoch_report(now, datagram);
     if (!has_message_type(datagram.payload, MessageType::kCorruptionReport))
       return server.receive_datagram(now, datagram);
     if (const auto report = server.accept_corruption_report(now, datagram)) {

@@ -21,13 +21,19 @@ class StreamBoundaryTest : public testing::TestWithParam<std::string>, protected
     for (int port = 1; port <= kSeederCount; ++port) {
       SeederConfig config{.peers = make_endpoints({1, 2})};
       if (GetParam().empty()) config.publishers = {make_endpoint(kPublisherPort)};
+      config.final_commit_storage = {final_commits_[port], [this, port](std::span<const Commit> commits) {
+                                       final_commits_[port].assign(commits.begin(), commits.end());
+                                     }};
       start_seeder(port, config);
     }
   }
-  void publish_stream(char label) {
-    if (GetParam().empty()) return start_publisher(kPublisherPort, label);
-    start_publisher(kPublisherPort, label,
-                    {.key = issue_stream_key(kKey, {.name = GetParam()}), .seeders = make_endpoints({1, 2})});
+  void publish_stream(char label, std::uint64_t key_id = 1, Duration clock_error = {}) {
+    PublisherConfig config{.key = kKey, .unix_time_offset = clock_error};
+    if (!GetParam().empty()) {
+      config.key = issue_stream_key(kKey, {.name = GetParam(), .id = key_id, .issue_unix_ms = key_id});
+      config.seeders = make_endpoints({1, 2});
+    }
+    start_publisher(kPublisherPort, label, config);
   }
   Viewer& watch_stream(int port) {
     const ViewerToken token = GetParam().empty()
@@ -58,6 +64,26 @@ class StreamBoundaryTest : public testing::TestWithParam<std::string>, protected
     for (int index = 0; index < kViewerCount; ++index) viewers[index] = get_observations(kViewerPort + index);
     return viewers;
   }
+
+  // The viewer's link fails during a stream of 10 s, and returns after `apply_fault`.
+  void expect_report_of_missed_end(const std::function<void()>& apply_fault) {
+    watch_stream(kViewerPort);
+    advance_time(500ms);
+    publish_stream('a');
+    advance_time(6s);
+    set_links(kViewerPort, true);
+    advance_time(4s);
+    end_input(kPublisherPort);
+    advance_time(3s);
+    apply_fault();
+    set_links(kViewerPort, false);
+    advance_time(8s);
+    const Observations& viewer = get_observations(kViewerPort);
+    EXPECT_EQ(viewer.exit_error, "");
+    EXPECT_EQ(1s * std::ssize(viewer.played_labels) + viewer.skipped_duration, 10s);
+  }
+
+  std::map<int, std::vector<Commit>> final_commits_;  // By port.
 };
 
 TEST_P(StreamBoundaryTest, ShortOutageAtTheStartCostsAWaitingViewerNothing) {
@@ -102,8 +128,59 @@ TEST_P(StreamBoundaryTest, StatusTellsAStreamThatHasNotStartedFromSilentSeeders)
   EXPECT_TRUE(viewer.is_isolated(get_time()));
 }
 
+TEST_P(StreamBoundaryTest, DISABLED_ViewerLearnsAMissedEndFromRestartedSeeders) {
+  expect_report_of_missed_end([&] {
+    start_seeders();
+    advance_time(3s);
+  });
+}
+
+TEST_P(StreamBoundaryTest, DISABLED_ViewerLearnsAMissedEndAfterTheLeaseHasExpired) {
+  expect_report_of_missed_end([&] { advance_time(kLeaseDuration + 10s); });
+}
+
+TEST_P(StreamBoundaryTest, DISABLED_ViewerLearnsAMissedEndWhileTheNextPublisherHasNoInput) {
+  expect_report_of_missed_end([&] {
+    start_seeders();
+    publish_stream(0);
+    advance_time(3s);
+  });
+}
+
+TEST_P(StreamBoundaryTest, ViewerContinuesWithANewKeyAndAnEarlierClock) {
+  watch_stream(kViewerPort);
+  std::uint64_t key_id = 0;
+  for (const Duration pause_duration : {Duration{2s}, kLeaseDuration + 10s}) {
+    publish_stream('a', ++key_id, 1h * key_id);
+    advance_time(8s);
+    kill_node(kPublisherPort);
+    advance_time(pause_duration);
+    publish_stream('b', ++key_id);
+    advance_time(15s);
+    EXPECT_THAT(get_observations(kViewerPort).played_labels, testing::MatchesRegex(".*ab{7,}"));
+  }
+}
+
+using NamedStreamBoundaryTest = StreamBoundaryTest;
+
+TEST_P(NamedStreamBoundaryTest, SavedEndKeepsTheNumbersOfANewKeyAscending) {
+  publish_stream('a', 1, 1h);
+  advance_time(5s);
+  end_input(kPublisherPort);
+  advance_time(3s);
+  const SegmentNumber last_segment = final_commits_[1].at(0).descriptor.segment;
+  start_seeders();
+  publish_stream('b', 2);
+  advance_time(5s);
+  end_input(kPublisherPort);
+  advance_time(3s);
+  EXPECT_GT(final_commits_[1].at(0).descriptor.epoch, last_segment);
+}
+
 INSTANTIATE_TEST_SUITE_P(Streams, StreamBoundaryTest, testing::Values("", "league/a"),
                          [](const auto& each) { return each.param.empty() ? "Default" : "Named"; });
+
+INSTANTIATE_TEST_SUITE_P(Streams, NamedStreamBoundaryTest, testing::Values("league/a"));
 
 }  // namespace
 }  // namespace braidcast

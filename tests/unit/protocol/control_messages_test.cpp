@@ -61,6 +61,7 @@ HeartbeatReply make_largest_reply() {
 TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {
   const Commit commit = sample::seal_segment({}).commit;
   expect_authenticated_round_trip(Heartbeat{});
+  expect_authenticated_round_trip(Heartbeat{.earlier_segment = 7});
   expect_authenticated_round_trip(Heartbeat{1,
                                             2,
                                             TimePoint{3s},
