@@ -39,10 +39,7 @@ void PathEstimates::add_rtt(Duration rtt) {
   has_rtt_ = true;
 }
 
-void PathEstimates::discard_queue_delay(Duration max_delay) {
-  rtt_ = std::min(rtt_, base_rtt_ + max_delay);
-  raise_base_delays(0us, 0us);
-}
+void PathEstimates::discard_queue_delay(Duration max_delay) { rtt_ = std::min(rtt_, base_rtt_ + max_delay); }
 
 void PathEstimates::add_lateness(Duration lateness) {
   peak_lateness_ = std::max(scale_duration(peak_lateness_, kLatenessDecay), std::min(lateness, kMaxLateness));
@@ -101,7 +98,9 @@ Duration PathEstimates::detect_route_change(TimePoint now) {
         spread < std::min(std::clamp(jitter_spread, kMaxRouteSpread, kMaxJitterSpread), downlink.min_excess / 4);
     const bool is_shared = downlink.min_excess < 2 * uplink.min_excess;
     const bool may_be_jitter = downlink.min_excess < 2 * spread;
-    if (!may_be_jitter && (is_constant || is_shared || downlink.min_excess > 2 * rtt_)) {
+    // The window of a buffering link keeps its queue constant, so only the requests show a longer route there.
+    const bool is_route = is_shared || (!is_link_buffering_ && (is_constant || downlink.min_excess > 2 * rtt_));
+    if (!may_be_jitter && is_route) {
       increase = downlink.min_excess;
       // The rest is evidence for the next window, if this one began with a burst from before the change.
       uplink_increase = std::min(uplink.min_excess, 2 * increase);

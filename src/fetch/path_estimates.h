@@ -34,8 +34,7 @@ struct RouteChange {
 class PathEstimates {
  public:
   void add_rtt(Duration rtt);
-  // For a delay that is the home link's own queue: it is no longer route, and adds at most `max_delay` to the round
-  // trip.
+  // For a delay that is the home link's own queue: it adds at most `max_delay` to the round trip.
   void discard_queue_delay(Duration max_delay);
   // `lateness` is how long after its due time a burst began to arrive.
   void add_lateness(Duration lateness);

@@ -30,8 +30,9 @@ std::optional<BusyPeriod> DownlinkQueue::add_packet(TimePoint now, PathId path, 
 }
 
 std::optional<BusyPeriod> DownlinkQueue::add_status(TimePoint now, PathId path, Duration queue_delay,
-                                                    bool follows_step) {
+                                                    int burst_packet_count, bool follows_step) {
   const TimePoint entry_time = now - queue_delay;
+  if (burst_.packet_count > burst_packet_count) burst_.path = 0;
   if (queue_delay > kLongDelay && burst_.packet_count > 0) classify_delay(now, path, entry_time, follows_step);
   burst_ = {};
   status_time_ = arrival_time_ = now;
@@ -50,7 +51,8 @@ void DownlinkQueue::classify_delay(TimePoint now, PathId path, TimePoint entry_t
   const bool is_own =
       spacing > 0ms && (burst_.leading_gap < packet_interval + std::max(packet_interval, burst_.max_gap) ||
                         burst_.leading_gap > spacing + kLongDelay);
-  // Interleaved bursts may have waited in separate queues of their paths.
+  // Interleaved bursts may have waited in separate queues of their paths, and the gaps between several bursts of one
+  // path may be their sender's.
   if (is_own && path != burst_.path && !follows_step) return;
   own_delay_ratio_ += ((is_own ? 1 : 0) - own_delay_ratio_) * kOwnDelayGain;
   long_delay_time_ = now;

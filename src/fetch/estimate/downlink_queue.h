@@ -16,9 +16,10 @@ class DownlinkQueue {
  public:
   // Both return the busy period that the datagram ends, if any. `min_entry_time` is a lower bound.
   std::optional<BusyPeriod> add_packet(TimePoint now, PathId path, TimePoint min_entry_time);
-  // A Status ends a burst. `queue_delay` follows from its sender's timestamp. `follows_step` says that the capacity has
-  // just changed.
-  std::optional<BusyPeriod> add_status(TimePoint now, PathId path, Duration queue_delay, bool follows_step);
+  // A Status ends a burst of `burst_packet_count` packets. `queue_delay` follows from its sender's timestamp.
+  // `follows_step` says that the capacity has just changed.
+  std::optional<BusyPeriod> add_status(TimePoint now, PathId path, Duration queue_delay, int burst_packet_count,
+                                       bool follows_step);
   // For a link that has turned out to drop what it cannot carry.
   void clear_buffering() { long_delay_time_ = kDistantPast; }
 
@@ -37,7 +38,7 @@ class DownlinkQueue {
   // The packets since the last Status.
   struct Burst {
     int packet_count = 0;
-    PathId path = 0;         // 0 if they are of several paths.
+    PathId path = 0;         // 0 if they are of several bursts.
     Duration leading_gap{};  // Before the first of them.
     Duration max_gap{};      // Between two of them.
   };

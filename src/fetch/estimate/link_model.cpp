@@ -171,8 +171,9 @@ void LinkModel::detect_bucket_contention(TimePoint now) {
   const bool is_bucket_shared = has_bucket_loss() && is_bucket_empty();
   shared_interval_count_ = is_bucket_shared ? shared_interval_count_ + 1 : 0;
   if (shared_interval_count_ >= kSharedIntervalCount && !needs_trains() && !detector_.is_contended()) {
-    // The viewer's own bursts may collide in the bucket, which single packets do not.
+    // The viewer's own bursts may collide in the bucket, which single packets do not. Only their loss counts now.
     burst_sizer_.shrink_to_minimum(now);
+    link_loss_.clear_packets();
     discard_congestion_evidence(now);
   }
   if (is_bucket_shared && (shared_interval_count_ >= kSharedIntervalCount || detector_.is_contended()))
@@ -215,7 +216,8 @@ void LinkModel::add_status(TimePoint now, const Path& path) {
   if (!features_.has_link_limits) return;
   const bool follows_step = now < step_time_ + kStepDuration;
   const std::optional<BusyPeriod> period =
-      queue_.add_status(now, path.get_id(), has_cpu_backlog(path) ? 0ms : path.compute_status_delay(now), follows_step);
+      queue_.add_status(now, path.get_id(), has_cpu_backlog(path) ? 0ms : path.compute_status_delay(now),
+                        path.get_status().burst_packet_count, follows_step);
   const bool is_burst = has_exact_periods(path) && path.get_status().burst_packet_count >= BurstSizer::kMinBurstSize;
   if (period && (is_burst || is_buffering())) add_busy_period(now, path, *period);
   // The Status of a split job does not show when its packets entered the queue.

@@ -216,7 +216,11 @@ LinkRates PacingController::compute_rates(TimePoint now, const LinkState& link) 
     rate = std::min(rate, limit);
   }
   const double drain_share = std::min(to_seconds(own_delay_) / to_seconds(kDrainDuration), kMaxDrainShare);
-  return {link_rate, std::max(rate, kMinRate), std::max(pacing_rate, kMinRate) * (1 - drain_share)};
+  pacing_rate = std::max(pacing_rate, kMinRate);
+  // A long delay on a link that spreads no burst is probably a longer route's, which no lower rate drains.
+  const bool may_be_route = !link.capacity && own_delay_ > kOverloadDelay;
+  const DataRate min_rate = may_be_route ? std::min(pacing_rate, link.get_demand() * kMinRateFactor) : DataRate{};
+  return {link_rate, std::max(rate, kMinRate), std::max(pacing_rate * (1 - drain_share), min_rate)};
 }
 
 }  // namespace braidcast

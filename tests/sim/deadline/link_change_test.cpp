@@ -79,14 +79,15 @@ class ChangedDownlink final : public WrappedNode {
 
 // The viewers' links are clean and near at first.
 Report run_change_scenario(std::string_view seeder_keys, std::string_view viewer_keys, std::string_view fault_keys,
-                           const SimulationOptions& options = {}) {
+                           const SimulationOptions& options = {}, int upload_cap_mbps = 60) {
   const std::string fault = fmt::format(R"({{action = "set_link", target = "home", count = "all", at_s = {}, {}}})",
                                         kChangeTime / 1s, fault_keys);
-  const World world(parse_scenario(fmt::format(R"(duration_s = 40
-      seeders = [{{name = "edge", count = 12, upload_cap_mbps = 60, {}}}]
+  const World world(
+      parse_scenario(fmt::format(R"(duration_s = 40
+      seeders = [{{name = "edge", count = 12, upload_cap_mbps = {}, {}}}]
       viewers = [{{name = "home", join_s = [0, 3], rtt_ms = [20, 60], {}}}]
       faults = [{}])",
-                                               seeder_keys, viewer_keys, fault_keys.empty() ? "" : fault)));
+                                 upload_cap_mbps, seeder_keys, viewer_keys, fault_keys.empty() ? "" : fault)));
   Report report = run_simulation(world, options);
   EXPECT_TRUE(check_report(report));
   return report;
@@ -117,6 +118,14 @@ TEST(LinkChangeTest, LongerRouteWithMoreLossIsNotCongestion) {
 
 TEST(LinkChangeTest, LongerRouteWithMoreLossInOneDirectionIsNotCongestion) {
   EXPECT_EQ(simulate_downlink_change({.delay = 230ms, .loss = 0.1}).skipped_segments, 0);
+}
+
+// Large seeders send whole bursts, whose duration and the added delay together look like the viewer's own queue.
+TEST(LinkChangeTest, LongerRouteIsNoFade) {
+  const Report report =
+      run_change_scenario("rtt_ms = [0, 10]", "count = 100, downlink_mbps = [12, 100], jitter_ms = [0, 10]",
+                          "rtt_ms = [200, 290], loss_percent = [0, 10]", {}, 200);
+  EXPECT_EQ(report.total.skipped_segments, 0);
 }
 
 TEST(LinkChangeTest, MoreLossBehindShortSeederQueuesIsNotCongestion) {
