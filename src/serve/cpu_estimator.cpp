@@ -90,7 +90,11 @@ void CpuEstimator::update_capacity() {
   utilization_ = mean.busy_fraction > 0 ? mean.busy_fraction / (mean.busy_fraction + mean.idle_fraction) : 0;
   is_settled_ = is_settled_ || has_steady_load();
   capacity_.reset();
-  if (utilization_ <= kBaseUtilization) return;
+  // Without an audience, the waits for a core are those of single wakeups, and the work says nothing of a viewer's
+  // cost.
+  const bool has_only_base_work =
+      mean.running_fraction <= kBaseUtilization && mean.committed_rate <= mean.fixed_rate && !has_recent_saturation();
+  if (utilization_ <= kBaseUtilization || has_only_base_work) return;
 
   // A thread gets at least what it has just used, so the end of a competitor shows at once.
   const double core_share = std::max(mean.running_fraction * (1 - kBaseUtilization) / (utilization_ - kBaseUtilization),

@@ -17,7 +17,7 @@ class CpuEstimatorTest : public testing::Test {
     times.all_cores_busy += scale_duration(interval, core_busy_fraction);
     sent_size += DataRate::from_mbps(sent_mbps) * interval;
     estimator.add_delay(delay);
-    estimator.update_estimate(now, times, sent_size, DataRate::from_mbps(700));
+    estimator.update_estimate(now, times, sent_size, committed_rate);
   }
   void run_thread(Duration duration, double running_fraction, double idle_fraction, double sent_mbps,
                   Duration delay = {}) {
@@ -27,6 +27,7 @@ class CpuEstimatorTest : public testing::Test {
 
   TimePoint now{100s};
   double core_busy_fraction = 0;
+  DataRate committed_rate = DataRate::from_mbps(700);
   ThreadTimes times;
   DataSize sent_size;
   CpuEstimator estimator;
@@ -49,6 +50,17 @@ TEST_F(CpuEstimatorTest, HandshakesOfAJoiningCrowdRaiseTheUtilizationWithoutLowe
 TEST_F(CpuEstimatorTest, CountsTheWaitForACoreAsUtilization) {
   run_thread(2s, 0.15, 0.1, 700);
   EXPECT_NEAR(estimator.get_utilization(), 0.9, 0.01);
+}
+
+TEST_F(CpuEstimatorTest, LateWakeupsOfAThreadWithoutViewersLimitNoCapacity) {
+  estimator = {};
+  committed_rate = {};
+  estimator.set_fixed_work(DataRate::from_mbps(24));
+  run_thread(3s, 0.01, 0.91, 0.1);
+  EXPECT_EQ(estimator.get_capacity(), std::nullopt);
+
+  run_thread(3s, 0.01, 0, 0.1, 1s);
+  EXPECT_TRUE(estimator.get_capacity());
 }
 
 TEST_F(CpuEstimatorTest, ReportsTheUtilizationOfASharedCoreWithoutLoweringTheCapacity) {
