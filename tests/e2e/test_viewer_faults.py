@@ -75,7 +75,9 @@ def test_viewer_that_is_suspended_during_a_write_plays_nothing_after_its_deadlin
 
 
 def test_stalled_player_costs_reported_skips_and_no_memory(deployment, publisher):
-    viewer = deployment.start_viewer("--output", "-", stdout=subprocess.PIPE)
+    # With glibc's adaptive threshold, up to 2.7 MB of freed segment buffers stay resident from time to time.
+    environment = os.environ | {"MALLOC_MMAP_THRESHOLD_": "131072"}
+    viewer = deployment.start_viewer("--output", "-", stdout=subprocess.PIPE, env=environment)
     viewer.wait_for_events("skipped", 2)
     memory_kib = viewer.read_memory_kib()
     skips = viewer.wait_for_events("skipped", 8)
