@@ -16,6 +16,7 @@ constexpr Duration kPauseJitter = 10ms;
 // explains subtracts a penalty. Many muxers are careless with the counters of tables, and few with those of media.
 constexpr int kMaxScore = 32;
 constexpr int kMinTableScore = 4;
+constexpr int kMinProofScore = 16;  // Against sequence numbers that show no loss.
 constexpr int kTablePenalty = 16;
 // The timestamps of one encoder stay this close to the arrival times.
 constexpr Duration kMaxClockError = 1s;
@@ -127,6 +128,12 @@ void InputLossDetector::check_counter(PidState& state, TsPacket packet, Continui
   const bool repeats_tables = step == ContinuityCounter::Step::kDuplicate && !is_media &&
                               entries_.back().run.is_repeated && score >= kMinTableScore;
   if (step != ContinuityCounter::Step::kJump && !repeats_tables) return;
+  // Splices and restarts jump between PES packets. A jump within one is a loss, even if it lies before the sender.
+  if (is_media && !packet.starts_unit() && !entries_.back().run.is_unverified && score >= kMinProofScore &&
+      state.window.loss_index == kNoIndex) {
+    if (!entries_.back().run.packets.empty()) append_entry({.ingest_time = last_ingest_time_});
+    return mark_entry(entries_.back());
+  }
   // A silence since the previous table is where that counter's loss lies, and confirms a counter that is still new.
   const auto outage = std::ranges::find_if(entries_, [&](const Entry& entry) {
     return !is_media && state.window.contains_entry(entry) && entry.follows_outage();

@@ -1,5 +1,5 @@
 // Decides from the stream itself whether anything is missing where no sequence number tells: between plain UDP
-// datagrams, and at a change of sender.
+// datagrams, at a change of sender, and before a sender that relays a damaged stream.
 //
 // Evidence comes after the loss: a counter jumps only in the next packet of its PID. A run is therefore held until each
 // PID that was due before it has shown its next packet, so that the mark precedes every byte from behind the loss.

@@ -181,6 +181,28 @@ TEST_F(ProvenLossTest, GapInASingleStreamWithLongFramesExcludesThePlayedOne) {
   }
 }
 
+TEST_F(ProvenLossTest, LossWithinAFrameBeforeAnRtpSenderIsAGap) {
+  picture_size = 2000;
+  encode_until(3s);
+  const SourceStream source(join_datagrams(datagrams));
+  const Datagrams originals = datagrams;
+  for (const int index : {0, 1}) {
+    datagrams = originals;
+    datagrams.erase(find_datagram(1440ms) + index);
+    add_rtp_headers(datagrams);
+    const SegmentRecorder recorder = ingest_datagrams(datagrams);
+    EXPECT_EQ(recorder.gaps.size(), 1);
+    EXPECT_TRUE(check_playback(source, recorder));
+  }
+}
+
+TEST_F(ProvenLossTest, KnownIssueLossOfAWholeFrameBeforeAnRtpSenderIsAGap) {
+  encode_until(3s);
+  datagrams.erase(find_datagram(1440ms), find_datagram(1480ms));
+  add_rtp_headers(datagrams);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ingest_datagrams(datagrams).gaps.size(), 1), "gaps.size()");
+}
+
 TEST_F(ProvenLossTest, LossDuringAStillPictureIsAGap) {
   encode_until(1s);
   frame_interval = 8s;
@@ -282,6 +304,16 @@ TEST_F(IntactInputTest, SequenceNumbersOverruleASpliceWithoutAnIdrPicture) {
   frame_number += 7;
   builder.counters[builder.video_pid] += 3;
   encode_until(3s);
+  expect_exact_delivery_over_rtp();
+}
+
+TEST_F(IntactInputTest, SequenceNumbersOverruleCountersThatAreUsuallyWrong) {
+  picture_size = 2000;
+  encode_until(3s);
+  for (TimedDatagram& datagram : datagrams) {
+    for (std::size_t offset = 0; offset < datagram.bytes.size(); offset += kTsPacketSize)
+      ts_set_cc(&datagram.bytes[offset], random.draw_index(16));
+  }
   expect_exact_delivery_over_rtp();
 }
 

@@ -170,9 +170,11 @@ TEST_F(SegmenterTest, KeepsEveryByteAndItsLimitsOnDamagedInput) {
       const std::size_t offset = random.draw_index(packets.size() / kTsPacketSize) * kTsPacketSize;
       packets[offset + 1 + random.draw_index(30)] = static_cast<std::uint8_t>(random.draw_bits());
     }
-    send_packets(time, packets);
+    // A pipe has no loss detector. On a network input, this damage is evidence of losses.
+    append_bytes(input, packets);
+    advance_time(time);
+    segmenter.append_packets(recorder.now, packets);
   }
-  sent_runs.clear();  // On plain UDP, this damage is evidence of losses.
   finish_stream();
   for (const RecordedSegment& segment : recorder.segments) {
     ASSERT_LE(segment.end_time - segment.ingest_time, 1s + Segmenter::kMaxOverrun);
