@@ -25,9 +25,10 @@ STEADY_DURATION_S = 40
 # Opens the page in frames, under a new path each time.
 VISITOR_PAGE = """<!doctype html><body><script type="module">
   import { BraidcastPlayer } from './braidcast.js';
+  import { postInOrder } from './ordered_post.js';
   const query = new URLSearchParams(location.search);
   const waitForMs = (duration) => new Promise((resolve) => setTimeout(resolve, duration));
-  const postEvent = (event) => fetch(query.get('name'), { method: 'POST', body: JSON.stringify(event) });
+  const postEvent = (event) => postInOrder(query.get('name'), JSON.stringify(event));
   const waitForFrame = (video) => new Promise(
     (resolve) => video.requestVideoFrameCallback((_, frame) => resolve(frame)));
   const appendElement = (name, values) => (
@@ -55,7 +56,7 @@ VISITOR_PAGE = """<!doctype html><body><script type="module">
     const switchTime = performance.now();
     frame.contentDocument.querySelector('#streams').lastChild.click();
     const [change, switch_freeze] = await measureMotion(video, switchTime);
-    await postEvent({ event: 'visit', navigation, navigation_freeze, switch: change, switch_freeze });
+    postEvent({ event: 'visit', navigation, navigation_freeze, switch: change, switch_freeze });
     frame.remove();
   }
   const config = await (await fetch('braidcast.json')).json();
@@ -72,7 +73,7 @@ VISITOR_PAGE = """<!doctype html><body><script type="module">
       fan.delays.push(displayTime - detail.program_time_ms - 1000 * (mediaTime - detail.position_s));
     });
     await waitForMs(Number(query.get('steady_duration_ms')));
-    await postEvent(fan);
+    postEvent(fan);
   }));
 </script>"""
 
