@@ -4,7 +4,7 @@ type PageConfig = import('./package/braidcast').PageConfig;
 type StreamEntry = import('./package/braidcast').StreamEntry;
 
 interface ViewerOptions extends PageConfig {
-  token: string;
+  token?: string; // Only a worker's options have it.
   stream?: string;
   transport?: string;
   hasWebTransport: boolean;

@@ -2,7 +2,7 @@
 
 import { findMediaType } from './codecs.js';
 
-// In seconds. A decoder fails somewhat ahead of the position. A failure that continues doubles its suspension, up to a limit.
+// In seconds. A decoder fails somewhat ahead of the position. A failure that continues lengthens its suspension by half, up to a limit.
 const MIN_SUSPENSION = 0.5;
 const MAX_EXTENSION = 8;
 // A decoder that starts within this of a suspension reads the audio that has failed.
@@ -98,7 +98,7 @@ export class AudioSelector {
   suspendAudio(position) {
     this.#suspensions = this.#suspensions.filter(({ end }) => end > this.#timeline.start - SUSPENSION_MARGIN);
     const latest = this.findSuspension(position, SUSPENSION_MARGIN);
-    if (latest) latest.end += Math.min(latest.end - latest.start, MAX_EXTENSION);
+    if (latest) latest.end += Math.min(Math.max(MIN_SUSPENSION, (latest.end - latest.start) / 2), MAX_EXTENSION);
     else this.#suspensions.push({ trackId: this.selectTrack(position)?.id, start: position - SUSPENSION_MARGIN, end: position + MIN_SUSPENSION });
   }
 }

@@ -29,6 +29,13 @@ export class CaptionTracks {
     for (const [id, track] of this.#tracks) track.mode = id === channel ? 'showing' : 'hidden';
   }
 
+  // Call after the element has lost its source. Chromium would keep showing that moment's captions.
+  clearDisplay() {
+    for (const track of this.#tracks.values()) {
+      if (track.mode === 'showing') for (const mode of /** @type {const} */ (['hidden', 'showing'])) track.mode = mode;
+    }
+  }
+
   /** @param {Caption} caption */
   addCaption({ channel, startTime, endTime, text, isAtTop }) {
     if (!this.#tracks.has(channel)) {

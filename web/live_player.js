@@ -120,8 +120,8 @@ export class LivePlayer {
   destroy(keepsPicture = false) {
     clearTimeout(this.#timer);
     this.#listeners.removeListeners();
-    this.captionTracks.removeCaptions(Infinity);
     this.#destroyWriter();
+    this.captionTracks.removeCaptions(Infinity);
     this.#lastFrame.hidden ||= !keepsPicture;
   }
 
@@ -379,6 +379,7 @@ export class LivePlayer {
     this.#stallTime = Infinity;
     this.#writer.destroy();
     this.#writer = null;
+    this.captionTracks.clearDisplay();
   }
 
   #runControlLoop() {

@@ -5,14 +5,13 @@ import { GapAccumulator } from './gap_accumulator.js';
 import { HlsFallback } from './hls_fallback.js';
 import { ListenerSet } from './listener_set.js';
 import { LivePlayer } from './live_player.js';
+import { ModuleLoader } from './module_loader.js';
 import { OutageMonitor } from './outage_monitor.js';
 import { describePlayback, describeStreamState, findAccessDenial } from './playback_state.js';
 import { describePolicyViolation } from './policy_violation.js';
 import { parseRecord } from './segment_record.js';
-import { ServerClock } from './server_clock.js';
 import { SourceSelector } from './source_selector.js';
-import { TokenRenewer } from './token_renewer.js';
-import { ViewerCore } from './viewer_core.js';
+import { TokenKeeper, findTokenClaims } from './token_keeper.js';
 
 /** @typedef {import('../package/braidcast').PlayerApi} PlayerApi */
 /** @typedef {import('../package/braidcast').PlayerStatus} PlayerStatus */
@@ -26,25 +25,8 @@ const MODULE_RETRY_DELAY_MS = 2000;
 // After its presentation time, for a segment that has waited for this thread.
 const MAX_LATENESS_MS = 300;
 
-// Streaming compilation would depend on the web server's media type for this file.
-async function compileModule() {
-  const response = await fetch(new URL('./viewer.wasm', import.meta.url));
-  if (!response.ok) throw new Error(`viewer.wasm has HTTP status ${response.status}`);
-  return WebAssembly.compile(await response.arrayBuffer());
-}
-
-/**
- * Returns nothing if `token` is damaged, or does not cover `stream`.
- * @param {WebAssembly.Module} module
- * @param {string} token
- * @param {string} [stream]
- */
-function findTokenClaims(module, token, stream) {
-  try {
-    return ViewerCore.readTokenClaims(module, token, stream);
-  } catch {
-    return undefined;
-  }
+function waitForModuleRetry() {
+  return new Promise((resolve) => setTimeout(resolve, MODULE_RETRY_DELAY_MS * (1 + Math.random())));
 }
 
 /** @param {string} message */
@@ -77,17 +59,10 @@ export class BraidcastPlayer extends EventTarget {
   #statusTimer;
   #outageMonitor;
   #listeners = new ListenerSet();
-  #tokenRenewer;
-  #serverClock = new ServerClock(new URL('./viewer.wasm', import.meta.url));
-  #hasTokenExpired = false;
-  /** @type {TokenClaims | undefined} */
-  #claims; // Of the token in use, once they are needed.
-  /** @type {{token: string, claims: TokenClaims} | null} */
-  #renewal = null; // Its token is used once a seeder or the CDN has accepted it.
+  #moduleLoader = new ModuleLoader();
+  #tokens;
   #viewerToken = ''; // It differs from the token in use while only the CDN has accepted that.
   #isStreamAutomatic;
-  /** @type {Promise<WebAssembly.Module> | null} */
-  #modulePromise = null;
   /** @type {AudioPreference} */
   #audioPreference;
   /** @type {string | null} */
@@ -109,7 +84,7 @@ export class BraidcastPlayer extends EventTarget {
     if (video?.localName !== 'video') throw new TypeError(`video is ${video}; expected a video element`);
     if (typeof token !== 'string') throw new TypeError(`token has the type ${typeof token}; expected string`);
     this.#audioPreference = { language: audioLanguage };
-    this.#tokenRenewer = fetchToken && new TokenRenewer(fetchToken, {
+    this.#tokens = new TokenKeeper(token, fetchToken, {
       handleToken: (nextToken) => this.renewToken(nextToken),
       handleError: (error) => this.#dispatchDetail('renewal', { error }),
     });
@@ -118,7 +93,7 @@ export class BraidcastPlayer extends EventTarget {
     this.#isStreamAutomatic = stream === undefined;
     this.#lastFrame = lastFrame;
     const hasWebTransport = 'WebTransport' in window && transport !== 'websocket';
-    this.#options = { ...config, token, stream, omitsDigests, codecs: listSupportedCodecs(), hasWebTransport };
+    this.#options = { ...config, stream, omitsDigests, codecs: listSupportedCodecs(), hasWebTransport };
     this.#outageMonitor = new OutageMonitor(config, configUrl, (changedConfig) => this.#applyConfig(changedConfig));
     this.#listeners.addListener(document, 'securitypolicyviolation', (event) => {
       this.#policyViolation ??= describePolicyViolation(event, this.#options);
@@ -134,7 +109,7 @@ export class BraidcastPlayer extends EventTarget {
       this.#finalDescription = { label: 'Unsupported', message };
     }
     this.#attachSource();
-    if (fetchToken) this.#readClaims();
+    if (fetchToken) this.#preloadModule();
   }
 
   destroy() {
@@ -145,7 +120,7 @@ export class BraidcastPlayer extends EventTarget {
   }
 
   get token() {
-    return this.#options.token;
+    return this.#tokens.token;
   }
 
   /** @returns {PlayerTracks} */
@@ -192,19 +167,12 @@ export class BraidcastPlayer extends EventTarget {
 
   /** @param {string} token */
   renewToken(token) {
-    this.#loadModule().then((module) => this.#beginRenewal(module, `${token}`))
+    this.#moduleLoader.loadModule().then((module) => this.#beginRenewal(module, `${token}`))
       .catch(({ message }) => this.#dispatchDetail('renewal', { error: message }));
   }
 
   get #isDestroyed() {
     return this.#listeners.isRemoved;
-  }
-
-  #loadModule() {
-    return this.#modulePromise ??= compileModule().catch((error) => {
-      this.#modulePromise = null;
-      throw error;
-    });
   }
 
   /** @param {string | undefined} name */
@@ -226,10 +194,13 @@ export class BraidcastPlayer extends EventTarget {
     this.#attachSource();
   }
 
-  async #readClaims() {
-    const module = await this.#loadModule().catch(() => {});
-    if (module) this.#claims ??= findTokenClaims(module, this.#options.token);
-    else setTimeout(() => this.#isDestroyed || this.#readClaims(), MODULE_RETRY_DELAY_MS * (1 + Math.random()));
+  // The expiry of a token is read with it, and HLS may not need it.
+  async #preloadModule() {
+    while (!this.#isDestroyed) {
+      const result = await this.#moduleLoader.loadModule().catch((/** @type {Error} */ error) => error);
+      if (this.#moduleLoader.module || result instanceof WebAssembly.CompileError) return;
+      await waitForModuleRetry();
+    }
   }
 
   /**
@@ -242,12 +213,9 @@ export class BraidcastPlayer extends EventTarget {
     const hasStopped = this.#status.state === 'failed';
     const { stream = this.#hasPlayed ? '' : undefined } = this.#options;
     const needsOtherStream = hasStopped && this.#isStreamAutomatic && !findTokenClaims(module, token, stream);
-    const claims = ViewerCore.readTokenClaims(module, token, needsOtherStream ? undefined : stream);
-    const { key_fingerprint: fingerprint } = findTokenClaims(module, this.#options.token) ?? claims;
-    if (claims.key_fingerprint !== fingerprint && !hasStopped) throw new Error('the new token was issued with other keys than the present one');
     if (this.#status.state === 'unsupported') throw new Error('this browser cannot play the stream');
+    this.#tokens.beginRenewal(module, token, { stream: needsOtherStream ? undefined : stream, allowsOtherKeys: hasStopped });
     if (needsOtherStream) this.#resetStream(undefined);
-    this.#renewal = { token, claims };
     if (hasStopped) this.#startViewer(token);
     else this.#postCommand('renewToken', token);
     this.#attachSource();
@@ -260,16 +228,12 @@ export class BraidcastPlayer extends EventTarget {
    * @param {string} error
    */
   #finishRenewal(token, error) {
-    if (token !== this.#renewal?.token) return;
-    const { claims } = this.#renewal;
-    this.#renewal = null;
+    if (token !== this.#tokens.nextToken) return;
+    const needsStream = !error && this.#options.stream === undefined && this.#tokens.gainsDefaultStream;
+    this.#tokens.finishRenewal(!error);
     this.#fallback?.verifyToken(undefined);
-    if (!error) {
-      this.#hasTokenExpired = false;
-      this.#options.token = token;
-      this.#claims = claims;
-      this.#fallback?.setToken(token);
-    }
+    if (!error) this.#fallback?.setToken(token);
+    if (needsStream) this.#selectStream(''); // The viewer has been waiting for a named one.
     this.#dispatchDetail('renewal', { error });
   }
 
@@ -292,7 +256,7 @@ export class BraidcastPlayer extends EventTarget {
   }
 
   /** @param {string} token */
-  async #startViewer(token = this.#options.token) {
+  async #startViewer(token = this.#tokens.token) {
     this.#viewerToken = token;
     const worker = this.#worker = new Worker(new URL('./worker.js', import.meta.url));
     worker.onmessage = ({ data }) => this.#handleEvent(data);
@@ -301,18 +265,18 @@ export class BraidcastPlayer extends EventTarget {
     this.#finalDescription = null;
     this.#switchCount = 0;
     while (worker === this.#worker) {
-      const result = await this.#loadModule().catch((/** @type {Error} */ error) => error);
+      const result = await this.#moduleLoader.loadModule().catch((/** @type {Error} */ error) => error);
       if (worker !== this.#worker) return;
       if (result instanceof WebAssembly.CompileError) return this.#handleError(result.message);
       if (!(result instanceof Error)) {
         this.#finalDescription = null;
         this.#options.module = result;
         this.#postCommand('startViewer', { ...this.#options, token });
-        if (this.#renewal) this.#postCommand('renewToken', this.#renewal.token);
+        if (this.#tokens.nextToken) this.#postCommand('renewToken', this.#tokens.nextToken);
         return;
       }
       this.#finalDescription = { label: 'Disconnected', message: `The player did not load: ${result.message}. Retrying.` };
-      await new Promise((resolve) => setTimeout(resolve, MODULE_RETRY_DELAY_MS * (1 + Math.random())));
+      await waitForModuleRetry();
     }
   }
 
@@ -403,13 +367,13 @@ export class BraidcastPlayer extends EventTarget {
       return this.#dispatchDetail('log', { message });
     }
     if (this.#hasPlayed) this.#gaps.addGap(0, Infinity); // For a viewer that a new token starts.
-    const newestToken = this.#renewal?.token ?? this.#options.token;
+    const newestToken = this.#tokens.nextToken ?? this.#tokens.token;
     if (description.label === 'No access' && newestToken !== this.#viewerToken) {
       if (!this.#fallback) this.#livePlayer.changeSource();
       return void this.#startViewer(newestToken);
     }
     this.#detachSource();
-    this.#hasTokenExpired ||= findAccessDenial(message) === 'expired_token';
+    this.#tokens.hasExpired ||= findAccessDenial(message) === 'expired_token';
     this.#sourceSelector = new SourceSelector(performance.now());
     this.#status = { state: 'failed', senders: [] };
     this.#finalDescription = description;
@@ -445,12 +409,8 @@ export class BraidcastPlayer extends EventTarget {
     this.#reportedTracks = tracksText;
     const programTimeMs = player?.isPlaying ? player.programTimeMs : null;
     if (programTimeMs !== null) this.#dispatchDetail('programtime', { program_time_ms: programTimeMs, position_s: this.#video.currentTime });
-    if (this.#isDestroyed) return;
-    this.#tokenRenewer?.checkToken(performance.now(), {
-      unixTimeMs: this.#serverClock.readTimeMs(programTimeMs && programTimeMs + 1000 * (player.delay ?? player.timeBehindLive)),
-      expiryTimeMs: 1000 * this.#claims?.expiry_s,
-      hasExpired: this.#hasTokenExpired || Boolean(this.#fallback?.hasTokenExpired),
-    });
+    const streamTimeMs = programTimeMs && programTimeMs + 1000 * (player.delay ?? player.timeBehindLive);
+    if (!this.#isDestroyed) this.#tokens.checkExpiry(this.#moduleLoader.module, streamTimeMs, Boolean(this.#fallback?.hasTokenExpired));
   }
 
   /** @returns {PlaybackDescription} */
@@ -473,18 +433,15 @@ export class BraidcastPlayer extends EventTarget {
     this.#livePlayer.changeSource();
     this.#fallback?.destroy();
     this.#fallback = usesHls ? this.#createFallback() : null;
-    this.#fallback?.verifyToken(this.#renewal?.token);
+    this.#fallback?.verifyToken(this.#tokens.nextToken);
   }
 
   #createFallback() {
-    const { hls_url: defaultUrl, stream, token } = this.#options;
-    return new HlsFallback(this.#video, this.#livePlayer, { defaultUrl, stream, token, loadModule: () => this.#loadModule() }, {
+    const { hls_url: defaultUrl, stream } = this.#options;
+    const options = { defaultUrl, stream, token: this.token, loadModule: () => this.#moduleLoader.loadModule() };
+    return new HlsFallback(this.#video, this.#livePlayer, options, {
       handleStreams: (liveNames) => this.#selectFirstStream(liveNames),
-      handleRenewal: (nextToken, error) => {
-        // A CDN that checks nothing accepts an expired token too.
-        const hasExpired = this.#renewal?.claims.expiry_s > 0 && 1000 * this.#renewal.claims.expiry_s <= this.#serverClock.readTimeMs(null);
-        this.#finishRenewal(nextToken, error || (hasExpired ? 'the new token has expired' : ''));
-      },
+      handleRenewal: (token, error) => this.#finishRenewal(token, error || (this.#tokens.hasNextTokenExpired ? 'the new token has expired' : '')),
       releaseElement: () => {
         this.#livePlayer.destroy(true);
         this.#startLivePlayer();

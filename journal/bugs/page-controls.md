@@ -4,11 +4,12 @@ Found by a manual test in Chromium. A switch left the old match's caption on the
 match buttons moved by a row on a phone. Keys did nothing after a click on Full screen. A new link reloaded the page once the fan had picked
 a match.
 
-**Cause.** Cues were removed after the element's `load()`, when Chromium no longer updates their boxes. The page's own controls had replaced
+**Cause.** Chromium keeps the boxes of the cues that are active at the element's `load()`. The page's own controls had replaced
 the browser's. The menus of a match stood above the buttons. The clicked button kept the focus. The pick was written into the query, so a
 link without it was another page.
 
-**Fix.** Cues go first. There is a slider. The menus and the notice come after the buttons. A click gives the picture the focus. The pick is
+**Fix.** Each reload of the element hides and shows the text track. Removing the cues first fixed only the switch, as a screenshot after a
+decode error showed. There is a slider. The menus and the notice come after the buttons. A click gives the picture the focus. The pick is
 the history entry's state.
 
 **Test.** `test_switch_on_a_phone_removes_the_rendered_caption_and_moves_no_button`, which reads a screenshot,

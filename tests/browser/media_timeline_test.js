@@ -150,7 +150,7 @@ test('audio that keeps failing is reported, and tried again every 8 s', () => {
   for (let count = 0; position < 50; ++count) {
     selector.suspendAudio(position);
     const { end } = selector.findSuspension(position);
-    assert.ok(end - position <= 8 && count < 10);
+    assert.ok(end - position <= 8 && count < 13);
     position = end;
   }
   assert.equal(selector.describeAudio(20).has_audio_failed, true);

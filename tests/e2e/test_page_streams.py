@@ -8,7 +8,7 @@ from browser_site import start_websocket_seeder
 from processes import allocate_address, run_braidcast, wait_until
 from streams import FFMPEG, make_encoder_command
 from test_named_streams import create_stream_key, publish_stream
-from test_page_states import EMBED_SCRIPT
+from test_page_states import EMBED_SCRIPT, FAIL_SCRIPT
 from tokens import revoke_tokens
 
 WIDTHS = {"league/a": 128, "league/b": 160, "cup/final": 96}
@@ -90,6 +90,10 @@ def test_switch_on_a_phone_removes_the_rendered_caption_and_moves_no_button(depl
     wait_until(lambda: len(browser.read_texts("#captions option")) == 2, "the captions' menu")
     Select(browser.find_element("id", "captions")).select_by_visible_text("On")
     wait_until(lambda: browser.read_video_property("textTracks[0].activeCues.length"), "a caption")
+    # A reload of the element must not leave a caption behind either.
+    position_s = browser.read_video_property("currentTime")
+    browser.execute_script(FAIL_SCRIPT)
+    wait_until(lambda: browser.read_video_property("currentTime") > position_s + 2, "playback")
     button = browser.find_elements("css selector", "#streams button")[1]
     expected_box = button.rect
     button.click()
