@@ -60,7 +60,8 @@ Transition classify_next_stream(const Commit& played, const Commit& candidate, s
     // No record leads back to the played stream. An ended one that is longer than the time since then is its copy.
     if (ingest_step >= history.ended_position + position) gap.duration += history.ended_position;
     gap.max_duration.reset();
-  } else if (!played.flags.is_end_of_stream) {
+  } else {
+    // Even after the end of the played stream, one that had no end may lie in between.
     gap.max_duration.reset();
   }
   return gap.max_duration == 0s ? Transition{} : make_gap(gap);

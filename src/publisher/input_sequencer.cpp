@@ -34,6 +34,7 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   pipeline_.begin_epoch(now, record);
   epoch_ = record.epoch;
   epoch_start_time_ = now;
+  epoch_start_offset_ = buffer_.get_end_offset();
   known_segment_ = tracker_.get_records().empty() ? 0 : tracker_.get_records().rbegin()->first;
   ingest_time_ = kDistantPast;
   wait_start_time_ = kNever;
@@ -261,6 +262,7 @@ bool InputSequencer::resume_stream(TimePoint now) {
   // The input has ended with nothing to add, and the viewers must still learn of the end.
   if (buffer_.find_segment(point->offset) == nullptr) buffer_.detach_end_marker();
 
+  if (config_.is_input_finite && !config_.file) record_own_input(point->offset);
   const bool continues_timeline = commit != nullptr && point->gap;
   const bool has_previous = continues_timeline || (commit != nullptr && commit->flags.is_end_of_stream);
   const bool is_restart = std::exchange(resume_offset_, point->offset) == point->offset;
@@ -290,6 +292,16 @@ bool InputSequencer::resume_stream(TimePoint now) {
   pipeline_.set_previous_commit(has_previous ? std::optional(*commit) : std::nullopt);
   if (continues_timeline && !is_retrying_) log_succession(*commit, *point);
   return true;
+}
+
+void InputSequencer::record_own_input(InputOffset resume_offset) {
+  if (tracker_.find_record([](const auto& each) { return each.lock || each.search.has_match(); }) != nullptr) return;
+  const auto first = std::ranges::find_if(buffer_.get_segments(), [&](const InputSegment& segment) {
+    return segment.flags.starts_with_keyframe && segment.offset >= epoch_start_offset_;
+  });
+  if (first == buffer_.get_segments().end()) return;
+  ranges_.record_stream_start(first->offset);
+  if (first->offset < resume_offset) ranges_.record_discard(resume_offset);
 }
 
 void InputSequencer::log_succession(const Commit& predecessor, const Succession& point) {

@@ -91,6 +91,8 @@ class InputSequencer {
                                                  const std::function<bool(const Commit&)>& is_held) const;
   void cut_input_after(const Commit& commit);
   bool resume_stream(TimePoint now);
+  // If no commit has matched a pipe, all of it since the start of the epoch counts, even what may have been a repeat.
+  void record_own_input(InputOffset resume_offset);
   void log_succession(const Commit& predecessor, const Succession& point);
   // Accounts for the gap before `segment`, unless the succession has.
   void add_segment_gap(const InputSegment& segment);
@@ -121,7 +123,8 @@ class InputSequencer {
 
   SegmentNumber epoch_ = 0;  // 0 outside an epoch.
   TimePoint epoch_start_time_{};
-  SegmentNumber known_segment_ = 0;  // The newest commit at that time.
+  InputOffset epoch_start_offset_ = 0;  // The end of the input at that time.
+  SegmentNumber known_segment_ = 0;     // The newest commit at that time.
   // Of a wait for the primary that preceded the epoch, until the resume point is found.
   TimePoint primary_wait_start_time_ = kNever;
   std::vector<Commit> own_commits_;         // The latest of its last epoch, oldest first.

@@ -1249,6 +1249,22 @@ TEST(SuccessionTest, StreamEndsWholeBesideAnyCopyThatStopsAtTheSameByte) {
   }
 }
 
+TEST(SuccessionTest, OmissionOfAPipeAsAPossibleRepeatIsAnError) {
+  for (const Duration duration : {1s, 2s, 8s}) {
+    for (const PublisherPlan& first : {PublisherPlan{.shutdown_time = 10'500ms, .loop_duration = 3s},
+                                       PublisherPlan{.shutdown_time = 10'500ms, .timestamp_reset_position = 5s},
+                                       PublisherPlan{.shutdown_time = 10'500ms}}) {
+      const SuccessionResult result = simulate_succession(
+          {{first, {.kind = kPipe, .start_time = 11s, .lag = 11'800ms, .input_duration = duration, .encoder = 1}},
+           32s});
+      EXPECT_EQ(result.exits.at(1).outcome,
+                sum_played_duration(result, 1) == duration ? InputOutcome::kComplete : InputOutcome::kIncomplete)
+          << "duration=" << duration / 1s << " played=" << sum_played_duration(result, 1) / 1ms << '\n'
+          << result.log;
+    }
+  }
+}
+
 TEST(SuccessionTest, LossOfAPipeIsAnErrorEvenIfNoCommitFollows) {
   const SuccessionResult result = simulate_succession(
       {.publishers = {{.kind = kPipe, .shutdown_time = 10s, .input_duration = 20s}}, .outage_start_time = 2s});

@@ -104,6 +104,17 @@ TEST_F(TwoStreamTest, IdleTimeAfterAnUnknownEndLimitsTheGapOnACommonFlow) {
   expect_one_gap(2s, 30s);
 }
 
+// A broadcast without an end leaves no history.
+TEST_F(TwoStreamTest, GapIsUnknownUnlessTheNextStreamNamesThePlayedEnd) {
+  for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
+  Segment next = seal_second_stream(0, 30);
+  next.commit.history = {};
+  deliver_segment(next);
+  EXPECT_EQ(sum_reports_until(40s), 0s);
+  EXPECT_EQ(playout.get_played_count(), 4);
+  EXPECT_EQ(output.get_events<GapEvent>().at(0).max_duration, std::nullopt);
+}
+
 TEST_F(TwoStreamTest, ReportsTheRestOfItsStreamAndTheStreamsThatItMissed) {
   deliver_segment(seal_first_stream(0));
   deliver_segment(follow_missed_streams(seal_second_stream(0, 30)));
