@@ -94,7 +94,9 @@ bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
   }
   if (reply.is_registered) {
     const bool was_reported_silent = std::exchange(route->next_warning_time, kDistantPast) != kDistantPast;
-    if (route->publisher && (was_reported_silent || registration_time_ == kDistantPast)) {
+    const std::optional<Endpoint> former_endpoint = std::exchange(route->member_endpoint, reply.member_endpoint);
+    const bool has_moved = former_endpoint && former_endpoint != reply.member_endpoint;
+    if (route->publisher && (was_reported_silent || has_moved || registration_time_ == kDistantPast)) {
       output_.emit_event(LogEvent{LogEvent::Level::kInfo, fmt::format("registered with the publisher at {} as {}",
                                                                       format_endpoint(*route->publisher),
                                                                       format_endpoint(reply.member_endpoint))});

@@ -106,6 +106,7 @@ class PublisherClient {
     ProcessId process_id = 0;              // Of the publisher that answered last.
     TimePoint outage_time = kDistantPast;  // Of the latest heartbeat in a long silence.
     DataSize received_size;
+    std::optional<Endpoint> member_endpoint;  // As which this publisher last registered the seeder.
   };
 
   void record_refusal(TimePoint now, Route& route, std::string_view cause);

@@ -37,6 +37,7 @@ def test_roles_follow_a_renumbered_network_and_outlast_sighup(deployment, long_s
     remote.configure_network("address delete 192.0.2.2/24 dev eth0", "address add 192.0.2.12/24 dev eth0")
     publisher.wait_for_events("published", 2)
     for seeder in remote_seeders:
+        seeder.wait_for_log("registered with the publisher at 192.0.2.1:7000 as 192.0.2.12:")
         seeder.wait_for_events("stored")
 
     for machine, old_host, new_host in (origin, "192.0.2.1", "192.0.2.21"), (remote, "192.0.2.12", "192.0.2.22"):
