@@ -19,6 +19,9 @@ constexpr int kMaxSenderCount = 8;
 constexpr double kMinUsableShare = 0.25;
 // Assumed while nothing is published, unless the last stream had a higher rate.
 constexpr DataRate kDefaultMediaRate = DataRate::from_mbps(4);
+// After --duration-s, for the seeders that have not listed all their streams.
+constexpr Duration kMaxListDelay = 10s;
+constexpr Duration kListPollInterval = 50ms;
 
 struct StatusOptions {
   AccessOptions access;
@@ -51,11 +54,17 @@ nlohmann::ordered_json summarize_streams(const PoolSurvey& survey) {
   return streams;
 }
 
+// Unless the survey is for one stream, a new viewer may choose the live one with the highest rate.
+DataRate estimate_viewer_rate(const PoolSurvey& survey, bool has_selected_stream) {
+  DataRate live_rate = survey.has_current_stream() ? survey.compute_media_rate() : DataRate{};
+  for (const auto& [name, stream] : survey.sum_streams()) {
+    if (stream.is_live && !has_selected_stream) live_rate = std::max(live_rate, stream.media_rate);
+  }
+  return (live_rate > DataRate{} ? live_rate : std::max(survey.compute_media_rate(), kDefaultMediaRate)) *
+         kWireOverheadFactor;
+}
+
 nlohmann::ordered_json summarize_pool(const PoolSurvey& survey, double viewer_mbps) {
-  const DataRate media_rate = survey.compute_media_rate();
-  const DataRate min_media_rate =
-      survey.has_current_stream() && media_rate > DataRate{} ? DataRate{} : kDefaultMediaRate;
-  if (viewer_mbps == 0) viewer_mbps = std::max(media_rate, min_media_rate).to_mbps() * kWireOverheadFactor;
   nlohmann::ordered_json seeders = nlohmann::ordered_json::array();
   int live_count = 0;
   DataRate upload_cap;
@@ -80,7 +89,7 @@ nlohmann::ordered_json summarize_pool(const PoolSurvey& survey, double viewer_mb
   return {{"live_seeders", live_count},
           {"upload_cap_mbps", upload_cap.to_mbps()},
           {"available_mbps", available_rate.to_mbps()},
-          {"stream_mbps", survey.has_current_stream() ? media_rate.to_mbps() : 0},
+          {"stream_mbps", survey.has_current_stream() ? survey.compute_media_rate().to_mbps() : 0},
           {"viewer_mbps", viewer_mbps},
           {"spare_viewers", spare_viewer_count},
           {"streams", summarize_streams(survey)},
@@ -123,10 +132,19 @@ int run_status_command(StatusOptions options) {
   EventLoop loop;
   HostedNode<PoolSurvey> survey(loop, {},
                                 PoolSurveyConfig{access.token, generate_identifier(), access.bootstrap_seeders});
-  Timer end_timer(loop, [&loop] { loop.request_stop(); });
-  end_timer.set_deadline(read_clock() + from_seconds(options.duration_s));
+  const TimePoint end_time = read_clock() + from_seconds(options.duration_s);
+  Timer end_timer(loop, [&] {
+    if (survey.get_node().count_incomplete_lists() == 0 || read_clock() >= end_time + kMaxListDelay)
+      return loop.request_stop();
+    end_timer.set_deadline(read_clock() + kListPollInterval);
+  });
+  end_timer.set_deadline(end_time);
   loop.run_until_stopped();
 
+  if (const int count = survey.get_node().count_incomplete_lists(); count > 0)
+    log_warning("{} seeders have not listed all their streams, so streams or their viewers may be missing", count);
+  if (options.viewer_mbps == 0)
+    options.viewer_mbps = estimate_viewer_rate(survey.get_node(), !access.token.stream_name.empty()).to_mbps();
   const nlohmann::ordered_json pool = summarize_pool(survey.get_node(), options.viewer_mbps);
   if (pool["live_seeders"] > 0) {
     print_result(options.prints_json ? pool.dump(2) + "\n" : format_table(pool));

@@ -2,6 +2,8 @@
 import json
 import re
 
+import pytest
+
 from processes import BRAIDCAST, allocate_address, fetch_metrics, fetch_url, run_braidcast, wait_until
 
 
@@ -98,6 +100,8 @@ def test_status_counts_the_viewers_of_each_stream(deployment, long_sample_path):
         return {stream["name"]: stream["viewers"] for stream in streams}
 
     wait_until(lambda: count_viewers() == viewer_counts, "the viewer counts")
+    pool = json.loads(run_status(deployment, "--json").stdout)
+    assert pool["viewer_mbps"] == pytest.approx(1.125 * max(stream["stream_mbps"] for stream in pool["streams"]))
 
 
 def test_issuer_key_revokes_only_within_its_streams(deployment, long_sample_path):

@@ -45,10 +45,25 @@ std::vector<SurveyedSeeder> PoolSurvey::get_seeders() const {
   }
   if (!has_current_stream() || commits_.rbegin()->first == expiring_segment_) return seeders;
   for (SurveyedSeeder& seeder : seeders) {
-    seeder.is_lagging = seeder.newest_segment + kMaxLagCount < commits_.rbegin()->first;
+    seeder.is_lagging = is_lagging(entries_.at(seeder.endpoint));
     if (seeder.is_lagging) seeder.available_rate = {};
   }
   return seeders;
+}
+
+// The Welcomes have different ages, so a segment that was published after a seeder's last one is no evidence.
+bool PoolSurvey::is_lagging(const Entry& entry) const {
+  const auto later = commits_.upper_bound(entry.seeder.newest_segment + kMaxLagCount);
+  if (later == commits_.end()) return false;
+  const Commit& commit = later->second;
+  return !entry.seeder.is_live || entry.clock.epoch != commit.descriptor.epoch ||
+         entry.clock.time >= commit.descriptor.ingest_time + commit.ingest_duration + commit.commit_delay;
+}
+
+int PoolSurvey::count_incomplete_lists() const {
+  return static_cast<int>(std::ranges::count_if(get_seeders(), [this](const SurveyedSeeder& seeder) {
+    return seeder.is_live && entries_.at(seeder.endpoint).next_stream;
+  }));
 }
 
 std::map<std::string, SurveyedStream> PoolSurvey::sum_streams() const {
@@ -104,6 +119,7 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
     entry->second.seeder = {datagram.source, true, welcome->upload_cap, available_rate, welcome->load, newest_segment};
   entry->second.seeder.media_rate = welcome->media_rate.value_or(DataRate{});
   entry->second.process_id = welcome->process_id;
+  entry->second.clock = welcome->clock;
   entry->second.unanswered_count = 0;
   if (newest_segment != 0 && !commits_.contains(newest_segment) &&
       verify_record(*welcome->newest_commit, verifier_.get_verifier())) {
@@ -124,11 +140,18 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   }
 }
 
+void PoolSurvey::send_query(const Entry& entry) {
+  MessageBuffer buffer;
+  const SurveyQuery query{hello_.nonce, hello_.claims, entry.next_stream.value_or(UINT32_MAX)};
+  output_.send_message(entry.seeder.endpoint, encode_message(query, query_key_, buffer));
+}
+
 void PoolSurvey::receive_answer(Entry& entry, const SurveyAnswer& answer) {
   if (answer.nonce != hello_.nonce) return;
   if (answer.first_stream == entry.next_stream) {
     entry.streams.insert(entry.streams.end(), answer.streams.begin(), answer.streams.end());
     entry.next_stream = answer.next_stream > answer.first_stream ? std::optional(answer.next_stream) : std::nullopt;
+    if (entry.next_stream) send_query(entry);
   }
   if (!entry.lacks_stream) return;
   entry.is_described_by_answer = true;
@@ -146,11 +169,7 @@ void PoolSurvey::process_timeouts(TimePoint now) {
     auto item = hello_queue_.extract(hello_queue_.begin());
     output_.send_message(item.mapped(), message);
     Entry& entry = entries_.at(item.mapped());
-    if (entry.next_stream || entry.lacks_stream) {
-      MessageBuffer query_buffer;
-      const SurveyQuery query{hello_.nonce, hello_.claims, entry.next_stream.value_or(UINT32_MAX)};
-      output_.send_message(item.mapped(), encode_message(query, query_key_, query_buffer));
-    }
+    if (entry.next_stream || entry.lacks_stream) send_query(entry);
     if (++entry.unanswered_count > kMaxUnansweredCount) entry.seeder = {item.mapped(), false, entry.seeder.upload_cap};
     item.key() = now + kHelloInterval;
     hello_queue_.insert(std::move(item));

@@ -36,6 +36,8 @@ class PoolSurvey : public Node {
   [[nodiscard]] std::vector<SurveyedSeeder> get_seeders() const;
   // Those that the token covers, by name, with the viewers of all seeders.
   [[nodiscard]] std::map<std::string, SurveyedStream> sum_streams() const;
+  // The live seeders of which sum_streams lacks some streams or all.
+  [[nodiscard]] int count_incomplete_lists() const;
   // The highest that a seeder which is not lagging reports for the current or the last stream; 0 if there was none.
   [[nodiscard]] DataRate compute_media_rate() const;
   // Whether a seeder has a segment of a stream that has not ended.
@@ -52,6 +54,7 @@ class PoolSurvey : public Node {
     SurveyedSeeder seeder;
     bool is_member = false;
     ProcessId process_id = 0;
+    ClockReading clock;  // Of its last Welcome.
     int unanswered_count = 0;
     bool lacks_stream = false;  // It has refused the Hello or has no segment, so its SurveyAnswers describe it.
     bool is_described_by_answer = false;
@@ -59,6 +62,8 @@ class PoolSurvey : public Node {
     std::vector<SurveyedStream> streams;
   };
 
+  [[nodiscard]] bool is_lagging(const Entry& entry) const;
+  void send_query(const Entry& entry);
   void receive_answer(Entry& entry, const SurveyAnswer& answer);
   Entry& add_entry(const Endpoint& endpoint);
 

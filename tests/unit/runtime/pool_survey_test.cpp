@@ -1,6 +1,7 @@
 #include "runtime/monitoring/pool_survey.h"
 
 #include "../serve/server_fixture.h"
+#include "protocol/cdn_access.h"
 
 namespace braidcast {
 namespace {
@@ -9,7 +10,7 @@ constexpr Endpoint kAddress = Endpoint::from_ipv4(1, 7100);
 constexpr Endpoint kSecondAddress = Endpoint::from_ipv4(2, 7100);
 
 // One seeder, which answers at both addresses.
-class PoolSurveyTest : public testing::Test, private NodeOutput {
+class PoolSurveyTest : public testing::Test, protected NodeOutput {
  protected:
   std::vector<SurveyedSeeder> run_survey() {
     for (const TimePoint end_time = seeder_.now + 2s; seeder_.now < end_time; seeder_.advance_time(10ms)) {
@@ -49,6 +50,7 @@ class PoolSurveyTest : public testing::Test, private NodeOutput {
   ServerHarness seeder_{/*cap_mbps=*/10};
   bool is_running_ = true;
   bool has_second_seeder_ = false;  // An empty one, which takes over the second address.
+  std::vector<std::pair<Endpoint, Bytes>> hellos_;
 
  private:
   void send_burst(const Burst& burst) override {
@@ -56,7 +58,6 @@ class PoolSurveyTest : public testing::Test, private NodeOutput {
   }
   void emit_event(Event /*event*/) override {}
 
-  std::vector<std::pair<Endpoint, Bytes>> hellos_;
   ServerHarness second_seeder_;
   ViewerToken token_ = issue_viewer_token(kPublisherKey, 1, 0);
   PoolSurvey survey_{{token_, 2, {kAddress, kSecondAddress}}, *this};
@@ -160,6 +161,43 @@ TEST_F(PoolSurveyTest, EmptySeederLagsOnlyUntilTheNewestSegmentIsAboutToExpire) 
   EXPECT_TRUE(run_survey().at(1).is_lagging);
   seeder_.advance_time(3s);
   EXPECT_FALSE(run_survey().at(1).is_lagging);
+}
+
+TEST_F(PoolSurveyTest, SeederLagsOnlyBehindSegmentsThatPrecedeItsWelcome) {
+  for (const bool is_published_later : {false, true}) {
+    const ViewerToken token = issue_viewer_token(kPublisherKey, 1, 0);
+    PoolSurvey survey({token, 2, {kAddress, kSecondAddress}}, *this);
+    for (const int index : {0, 1}) {
+      Commit commit = seeder_.segment.commit;
+      commit.descriptor.segment += 10 * index;
+      commit.descriptor.ingest_time += 1s * index;
+      sign_record(commit, derive_signer(kPublisherKey));
+      const StreamTime time = commit.descriptor.ingest_time + commit.ingest_duration + commit.commit_delay;
+      Welcome welcome{.nonce = 2, .available_rate = DataRate::from_mbps(1), .newest_commit = commit};
+      welcome.clock.epoch = commit.descriptor.epoch;
+      welcome.clock.time = time + (is_published_later ? 100ms : 1100ms);
+      welcome.process_id = index + 1;
+      MessageBuffer buffer;
+      survey.receive_datagram({}, {index == 0 ? kAddress : kSecondAddress,
+                                   encode_message(welcome, derive_handshake_key(token.credential), buffer)});
+    }
+    EXPECT_EQ(survey.get_seeders().at(0).is_lagging, !is_published_later);
+  }
+}
+
+TEST_F(PoolSurveyTest, RequestsTheNextPageOfStreamsAtOnceAndCountsIncompleteLists) {
+  const ViewerToken token = issue_viewer_token(kPublisherKey, 1, 0);
+  PoolSurvey survey({token, 2, {kAddress}}, *this);
+  MessageBuffer buffer;
+  survey.receive_datagram(
+      {}, {kAddress, encode_message(Welcome{.nonce = 2}, derive_handshake_key(token.credential), buffer)});
+  const MessageKey key = derive_access_key({token.credential.claims, token.credential.secret});
+  survey.receive_datagram({}, {kAddress, encode_message(SurveyAnswer{.nonce = 2, .next_stream = 5}, key, buffer)});
+  ASSERT_EQ(hellos_.size(), 1);
+  EXPECT_EQ(decode_control_message<SurveyQuery>(hellos_[0].second).value().first_stream, 5);
+  EXPECT_EQ(survey.count_incomplete_lists(), 1);
+  survey.receive_datagram({}, {kAddress, encode_message(SurveyAnswer{.nonce = 2, .first_stream = 5}, key, buffer)});
+  EXPECT_EQ(survey.count_incomplete_lists(), 0);
 }
 
 }  // namespace
