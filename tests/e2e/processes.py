@@ -87,6 +87,8 @@ def fetch_metrics(address):
     """Returns the value of each metric at a --metrics address."""
     status, text = fetch_url(f"http://{address}/metrics")
     assert status == 200, text
+    type_lines = [line for line in text.splitlines() if line.startswith("# TYPE")]
+    assert len(type_lines) == len(set(type_lines)), "the text format permits one TYPE line for each name"
     return {line.split()[0]: float(line.split()[1]) for line in text.splitlines() if not line.startswith("#")}
 
 

@@ -4,6 +4,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <future>
+#include <map>
 
 #include "runtime/http/http_server.h"
 #include "runtime/loop/clock.h"
@@ -19,12 +20,16 @@ HttpResponse format_metrics(const MonitorSnapshot& snapshot) {
   std::vector<Metric> metrics = snapshot.metrics;
   metrics.push_back({"healthy", "1 if /health reports no problem", snapshot.health_problem.empty() ? 1.0 : 0.0});
   std::vector<prometheus::MetricFamily> families;
+  std::map<std::string_view, std::size_t> family_indexes;
   for (const Metric& metric : metrics) {
     prometheus::ClientMetric sample;
     sample.counter.value = sample.gauge.value = metric.value;
     for (const auto& [name, value] : metric.labels) sample.label.push_back({name, value});
     const auto type = metric.name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
-    families.push_back({"braidcast_" + metric.name, metric.help, type, {sample}});
+    // The text format permits one group of lines for each name.
+    const auto [entry, is_new] = family_indexes.try_emplace(metric.name, families.size());
+    if (is_new) families.push_back({"braidcast_" + metric.name, metric.help, type, {}});
+    families[entry->second].metric.push_back(std::move(sample));
   }
   return make_http_response("text/plain; version=0.0.4", prometheus::TextSerializer().Serialize(families));
 }
