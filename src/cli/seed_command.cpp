@@ -61,7 +61,9 @@ void add_seed_options(CLI::App& parser, const std::shared_ptr<SeedOptions>& opti
   SocketConfig& socket = options->server.role.host.socket;
   const auto set_zero_copy_mode = [options, &parser](const std::string& mode) {
     options->zero_copy_mode = mode;
-    if (mode != "on") parser.get_option("--zero-copy")->clear();  // Only "on" excludes --packet-ring.
+    if (mode == "on") return;  // Only that excludes --packet-ring.
+    parser.get_option("--zero-copy")->remove_excludes(parser.get_option("--packet-ring"));
+    parser.get_option("--packet-ring")->remove_excludes(parser.get_option("--zero-copy"));
   };
   CLI::Option* zero_copy =
       parser

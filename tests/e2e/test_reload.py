@@ -101,6 +101,8 @@ def test_seeder_applies_nothing_of_a_bad_file(deployment):
     assert seeder.reload_options(listen=allocate_address()).startswith("reloaded")
     assert "--listen has changed, which takes a restart" in seeder.process.read_log()
     wait_until(lambda: seeder.fetch_metric(CAPACITY_METRIC) > 199e6 / 8, "the new capacity")
+    assert seeder.reload_options(zero_copy="off").startswith("reloaded")
+    assert "--zero-copy has changed, which takes a restart" in seeder.process.read_log()
 
 
 def test_origin_replaces_its_secrets_unless_the_file_is_bad(deployment):
