@@ -81,13 +81,20 @@ class TraceBuilder {
   int packet_count_ = 0;  // In the millisecond of `last_`.
 };
 
+// What spreadsheets write after "#" for a value that they cannot compute. Such a row is damaged data.
+constexpr std::array kCellErrors{"DIV/0!", "N/A",    "NAME?",  "NULL!", "NUM!",
+                                 "REF!",   "VALUE!", "SPILL!", "CALC!", "ERROR!"};
+
 // Removes the first line from `text`, and returns it without its comment.
 std::string_view take_line(std::string_view& text) {
   const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
   text.remove_prefix(line.size());
   if (text.starts_with('\r')) text.remove_prefix(1);
   if (text.starts_with('\n')) text.remove_prefix(1);
-  return line.substr(0, line.find('#'));
+  const std::size_t comment_start = line.find('#');
+  const auto starts_comment = [&](std::string_view name) { return line.substr(comment_start + 1).starts_with(name); };
+  const bool has_comment = comment_start != std::string_view::npos && std::ranges::none_of(kCellErrors, starts_comment);
+  return has_comment ? line.substr(0, comment_start) : line;
 }
 
 }  // namespace

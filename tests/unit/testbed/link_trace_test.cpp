@@ -53,6 +53,8 @@ TEST(LinkTraceTest, ErrorNamesTheLineAndTheCause) {
            {"0;1,5", "trace:1:"},
            {"\xF2\xF2\xF2\xF2\xF2\xF2\xF2\xF2\xF2", "trace:1:"},  // fmt 9 aborts if it escapes invalid UTF-8.
            {"0 5\n1 nan", "trace:2:"},
+           {"0,5\n#DIV/0!,5\n2,5", "trace:2: the line is \"#DIV/0!,5\""},
+           {"0\n#N/A\n2", "trace:2:"},
            {"0 5\n7", "as many columns"},
            {"2 5\n1 5", "does not decrease"},
            {"0 -1", "a rate from 0"},
