@@ -1,7 +1,7 @@
 /* Writes a stream to standard output.
  *
  *   cc embedded_viewer.c $(pkg-config --cflags --libs braidcast) -o embedded_viewer
- *   ./embedded_viewer braidcast://HOST:PORT/TOKEN | ffplay -analyzeduration 200000 -thread_type slice - */
+ *   ./embedded_viewer braidcast://HOST:PORT/TOKEN [STREAM] | ffplay -analyzeduration 200000 -thread_type slice - */
 #include <braidcast.h>
 #include <inttypes.h>
 #include <stdio.h>

@@ -181,7 +181,7 @@ def test_runbook_operates_a_pool_with_the_configuration_files_of_the_guide(shell
     shell.run_script("sleep 3; kill -KILL $s6_pid; sleep 2; kill -KILL $primary_pid; wait $load_pid")
     report = json.loads((shell.directory / "rehearsal/load.json").read_text())
     assert report["viewer_segments"] > 50 and report["skipped_segments"] == 0
-    assert "<video" in shell.run_script("curl -sf http://127.0.0.1:8080/")
+    assert "<video" in shell.run_script("curl -sf http://127.0.0.1:8090/")
 
     old_key_log = shell.run_script(runbook.take_block("--replaces").strip() + " 2>&1")
     shell.run_script("old_key_id=" + re.search(r"revoke the replaced key (\w+)", old_key_log)[1])

@@ -36,6 +36,11 @@ def test_links_lead_to_existing_files_and_headings():
     assert broken_links == []
 
 
+def test_manual_links_only_to_files_that_the_package_installs():
+    for path in REPOSITORY.glob("docs/*.md"):
+        assert set(re.findall(r"\]\(\.\./([^)#]*)", path.read_text())) <= {"README.md", "CHANGELOG.md"}, path.name
+
+
 def test_index_lists_every_page():
     index = (REPOSITORY / "docs" / "README.md").read_text()
     assert {path.name for path in REPOSITORY.glob("docs/*.md") if f"({path.name})" not in index} == {"README.md"}
