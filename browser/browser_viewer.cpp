@@ -69,7 +69,7 @@ BrowserViewer::BrowserViewer(const Json& options)
       omits_digests_(options.at("omitsDigests")),
       viewer_(config_, *this) {
   if (config_.token.credential.claims.covers_stream(config_.token.stream_name))
-    output_.emplace(config_.token.content_secret, codec_names_, config_.live_delay, omits_digests_);
+    output_.emplace(viewer_, codec_names_, config_.live_delay, omits_digests_);
 }
 
 void BrowserViewer::set_seeders(const Json& config) {
@@ -79,7 +79,7 @@ void BrowserViewer::set_seeders(const Json& config) {
 
 void BrowserViewer::switch_stream(std::string_view name) {
   viewer_.switch_stream(read_clock(), name);
-  output_.emplace(viewer_.get_token().content_secret, codec_names_, config_.live_delay, omits_digests_);
+  output_.emplace(viewer_, codec_names_, config_.live_delay, omits_digests_);
 }
 
 Duration BrowserViewer::process_timeouts() {

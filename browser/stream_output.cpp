@@ -17,9 +17,10 @@ void post_gap(const GapEvent& event) {
 
 }  // namespace
 
-StreamOutput::StreamOutput(const Secret& content_secret, std::vector<std::string> codec_names, Duration live_delay,
+StreamOutput::StreamOutput(Viewer& viewer, std::vector<std::string> codec_names, Duration live_delay,
                            bool omits_digests)
-    : content_secret_(content_secret),
+    : viewer_(viewer),
+      content_secret_(viewer.get_token().content_secret),
       omits_digests_(omits_digests),
       feed_(std::move(codec_names)),
       status_tracker_(read_clock(), live_delay) {}
@@ -49,6 +50,7 @@ void StreamOutput::play_segment(const PlayedEvent& event) {
   PlayerSegment segment = make_player_segment(event, content_secret_);
   const std::string digest = omits_digests_ ? "" : format_hex(compute_sha256(*segment.media));
   if (const auto reason = release_gate_.check_segment(read_clock(), event)) {
+    viewer_.report_dropped_segment(segment.duration, format_skip_reason(*reason));
     post_gap(make_exact_gap(segment.duration));
     return post_skip({segment.number, *reason, segment.duration});
   }

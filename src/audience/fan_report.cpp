@@ -5,7 +5,7 @@
 #include <map>
 
 #include "audience/audience_report.h"
-#include "protocol/events.h"
+#include "protocol/reported_skip_reason.h"
 
 namespace braidcast {
 namespace {
@@ -68,21 +68,24 @@ struct Cause {
 };
 
 Cause find_cause(const Incident& incident, std::int64_t affected_count, std::int64_t viewer_count) {
-  const auto has_reason = [&](SkipReason reason) {
+  const auto has_reason = [&](auto reason) {
     return incident.skipped_segments > 0 && incident.last_skip_reason == static_cast<std::uint8_t>(reason);
   };
   if (affected_count >= kMinSharedCount &&
       static_cast<double>(affected_count) >= kMinSharedRatio * static_cast<double>(viewer_count)) {
     return {"stream", "many viewers of the stream were affected, so check its encoder, its publisher and the pool"};
   }
-  if (has_reason(SkipReason::kLate)) return {"device", "the fan's device was suspended or too busy to play in time"};
+  if (has_reason(DeviceSkipReason::kSuspended))
+    return {"device", "the fan's device was suspended or too busy to play in time"};
+  if (has_reason(DeviceSkipReason::kPlayerStalled)) return {"device", "the fan's player did not read the media"};
+  if (has_reason(DeviceSkipReason::kWriteFailed)) return {"device", "the viewer could not write its output"};
   if (has_reason(SkipReason::kCongestion)) return {"link", "the fan's link was slower than the stream"};
   if (incident.loss_ppm >= kHighLossPpm) return {"link", "the fan's link lost many packets"};
   if (incident.rtt_ms >= kHighRttMs) return {"link", "the fan's link had a long round trip"};
   if (has_reason(SkipReason::kUnpublished))
     return {"unknown", "the viewer learned of no published segment, so either its link or the publisher was down"};
   if (incident.skipped_segments == 0) return {"unknown", "the player waited for media, although the link was good"};
-  return {"unknown", "the media did not arrive in time, as after a short outage of the fan's link"};
+  return {"unknown", "the media did not arrive in time, as after an outage of the fan's link"};
 }
 
 // Returns the name of the end and, unless it is normal, a description.
@@ -131,7 +134,8 @@ class FanReport {
                        {"mean_rtt_ms", report.mean_rtt_ms},
                        {"incidents", list_incidents(period)}};
     if (record.address.port != 0) entry["address"] = format_endpoint(record.address);
-    if (end.description != nullptr) add_finding(last_time_ms, end.description);
+    if (end.description != nullptr)
+      add_finding(is_denial(record.end) ? period.denial_time_ms : last_time_ms, end.description);
     return entry;
   }
 
@@ -157,17 +161,17 @@ class FanReport {
       const std::int64_t other_count = std::max(history.count_viewers(incident.unix_time_ms) - 1, affected_count);
       const Cause cause = find_cause(incident, affected_count, other_count);
       const double loss = static_cast<double>(incident.loss_ppm) / kPartsPerMillion;
-      const bool has_reason = incident.skipped_segments > 0 && incident.last_skip_reason < kSkipReasonNames.size();
-      entries.push_back(
-          {{"time_ms", incident.unix_time_ms},
-           {"skipped_segments", incident.skipped_segments},
-           {"stalls", incident.stalls},
-           {"skip_reason", has_reason ? AudienceJson(kSkipReasonNames[incident.last_skip_reason]) : AudienceJson()},
-           {"loss_ratio", loss},
-           {"rtt_ms", incident.rtt_ms},
-           {"other_viewers", other_count},
-           {"other_affected_viewers", affected_count},
-           {"cause", cause.name}});
+      const std::string_view reason =
+          incident.skipped_segments > 0 ? format_reported_skip_reason(incident.last_skip_reason) : "";
+      entries.push_back({{"time_ms", incident.unix_time_ms},
+                         {"skipped_segments", incident.skipped_segments},
+                         {"stalls", incident.stalls},
+                         {"skip_reason", reason.empty() ? AudienceJson() : AudienceJson(reason)},
+                         {"loss_ratio", loss},
+                         {"rtt_ms", incident.rtt_ms},
+                         {"other_viewers", other_count},
+                         {"other_affected_viewers", affected_count},
+                         {"cause", cause.name}});
       add_finding(incident.unix_time_ms,
                   fmt::format("{} skipped, {} stalled; {} (loss {:.1f}%, round trip {} ms, {} of {} other viewers "
                               "affected)",

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "protocol/events.h"
+#include "protocol/reported_skip_reason.h"
 #include "protocol/stream_names.h"
 
 namespace braidcast {
@@ -48,6 +48,10 @@ class RecordHandler : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, Rec
       record.unix_time_ms = static_cast<std::int64_t>(value);
       return has_time_ = value <= kMaxUnixTimeMs;
     }
+    if (key_ == "end_delay_ms") {
+      record.end_delay_ms = static_cast<std::uint32_t>(value);
+      return value <= UINT32_MAX;
+    }
     const QualityField* field = find_field();
     if (field != nullptr) record.report.*field->member = static_cast<std::uint32_t>(value);
     return field == nullptr || value <= UINT32_MAX;
@@ -61,8 +65,7 @@ class RecordHandler : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, Rec
       return has_transport_ = assign_value(report.transport, find_name(kSessionTransportNames, text));
     if (key_ == "stream") return is_valid_stream_name(record.stream_name = text);
     if (key_ == "address") return assign_value(record.address, parse_endpoint(text));
-    if (key_ == "last_skip_reason")
-      report.last_skip_reason = find_name(kSkipReasonNames, text).value_or(kUnknownSkipReason);
+    if (key_ == "last_skip_reason") report.last_skip_reason = parse_reported_skip_reason(text);
     if (key_ == "end") {
       report.is_final = text == "left";
       record.end = ConnectionEnd{find_name(kConnectionEndNames, text).value_or(0)};
@@ -72,7 +75,8 @@ class RecordHandler : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, Rec
 
   [[nodiscard]] bool is_complete() const { return has_session_ && has_time_ && has_token_ && has_transport_; }
 
-  SessionRecord record;
+  // A seeder omits a reason that it does not know.
+  SessionRecord record{.report = {.last_skip_reason = kUnknownSkipReason}};
 
  private:
   template <typename Value>

@@ -8,9 +8,6 @@
 
 namespace braidcast {
 
-// Stands for a `last_skip_reason` of a later release.
-inline constexpr std::uint8_t kUnknownSkipReason = UINT8_MAX;
-
 // `text` is exactly 16 hex digits, as token and session IDs are.
 std::optional<std::uint64_t> parse_hex_id(std::string_view text);
 

@@ -10,13 +10,14 @@ constexpr std::array kCounters{&QualityReport::played_segments,  &QualityReport:
                                &QualityReport::skipped_segments, &QualityReport::skipped_ms,
                                &QualityReport::stalls,           &QualityReport::stall_ms};
 
+// A viewer that is denied everywhere exits within this time. One that reports for longer had other seeders.
+constexpr std::int64_t kMaxDenialDelayMs = 5000;
+
 // Of copies of one report, the earliest has the best time.
 auto get_recency(const SessionRecord& record) {
   const QualityReport& report = record.report;
   return std::tuple(report.age_ms, report.is_final, report.played_segments, record.end, -record.unix_time_ms);
 }
-
-bool is_denial(ConnectionEnd end) { return end >= ConnectionEnd::kExpiredToken; }
 
 // Replaces `value` by its increase over `total`, which it advances. A viewer's claims may decrease.
 void subtract_total(std::uint32_t& value, std::uint32_t& total) {
@@ -56,16 +57,17 @@ void subtract_incidents(std::span<Incident> incidents) {
 
 void SessionTable::add_record(const SessionRecord& record) {
   const QualityReport& report = record.report;
-  Shard& shard = shards_[report.session_id / (UINT64_MAX / kShardCount + 1)];
+  Shard& shard = get_shard(report.session_id);
   const std::lock_guard lock(shard.mutex);
   shard.first_time_ms = std::min(shard.first_time_ms, record.unix_time_ms);
   shard.last_time_ms = std::max(shard.last_time_ms, record.unix_time_ms);
 
   SessionRecord& newest = shard.periods.try_emplace({report.session_id, report.period}, record).first->second;
-  // A denial ends the session, even if the viewer has then closed its connection to another seeder.
-  const ConnectionEnd strongest_end = std::max(newest.end, record.end);
   if (get_recency(record) > get_recency(newest)) newest = record;
-  if (is_denial(strongest_end)) newest.end = strongest_end;
+  if (is_denial(record.end)) {
+    Denial& latest = shard.denials[report.session_id];
+    latest = std::max(latest, {std::int64_t{report.age_ms} + record.end_delay_ms, record.end});
+  }
 
   if (report.skipped_segments == 0 && report.stalls == 0) return;
   const Incident incident{report.session_id, record.unix_time_ms, report.age_ms, report.skipped_segments,
@@ -74,6 +76,16 @@ void SessionTable::add_record(const SessionRecord& record) {
       shard.incidents.try_emplace({report.session_id, report.skipped_segments, report.stalls}, incident).first->second;
   if (std::pair(incident.age_ms, incident.unix_time_ms) < std::pair(earliest.age_ms, earliest.unix_time_ms))
     earliest = incident;
+}
+
+// A denial ends the session, even if the viewer has then closed its connection to another seeder.
+void SessionTable::apply_denial(SessionPeriod& last_period) {
+  SessionRecord& record = last_period.record;
+  const auto& denials = get_shard(record.report.session_id).denials;
+  const auto denial = denials.find(record.report.session_id);
+  if (denial == denials.end() || record.report.age_ms > denial->second.age_ms + kMaxDenialDelayMs) return;
+  record.end = denial->second.end;
+  last_period.denial_time_ms = last_period.session_start_time_ms + denial->second.age_ms;
 }
 
 Sessions SessionTable::extract_sessions() && {
@@ -97,6 +109,7 @@ Sessions SessionTable::extract_sessions() && {
   for (auto begin = periods.begin(), end = begin; begin != periods.end(); begin = end) {
     while (end != periods.end() && end->record.report.session_id == begin->record.report.session_id) ++end;
     divide_session({begin, end});
+    apply_denial(*std::prev(end));
   }
   subtract_incidents(incidents);
   return sessions;

@@ -30,6 +30,7 @@ struct SessionPeriod {
   bool has_started = false;  // The session has played a segment in this period or before.
   bool has_startup = false;  // It played its first in this period.
   bool is_last = false;
+  std::int64_t denial_time_ms = 0;  // The Unix time of the denial in `record.end`, which has ended the session.
 };
 
 struct Sessions {
@@ -50,13 +51,24 @@ class SessionTable {
  private:
   static constexpr std::size_t kShardCount = 1024;
 
+  struct Denial {
+    std::int64_t age_ms = 0;  // Of the session.
+    ConnectionEnd end = ConnectionEnd::kNone;
+
+    auto operator<=>(const Denial&) const = default;
+  };
+
   struct alignas(64) Shard {
     std::mutex mutex;
     absl::flat_hash_map<std::pair<std::uint64_t, std::uint32_t>, SessionRecord> periods;
     absl::flat_hash_map<std::tuple<std::uint64_t, std::uint32_t, std::uint32_t>, Incident> incidents;
+    absl::flat_hash_map<std::uint64_t, Denial> denials;  // The latest of each session.
     std::int64_t first_time_ms = INT64_MAX;
     std::int64_t last_time_ms = 0;
   };
+
+  Shard& get_shard(std::uint64_t session_id) { return shards_[session_id / (UINT64_MAX / kShardCount + 1)]; }
+  void apply_denial(SessionPeriod& last_period);
 
   std::vector<Shard> shards_{kShardCount};  // By the high bits of the session ID.
 };

@@ -63,6 +63,7 @@ class EmbeddedViewer {
       try {
         if (!name) throw UserError("stream_name is NULL; expected a name, or an empty string for the default stream");
         viewer.switch_stream(now, *name);
+        ++switch_count_;
         queue_.push_switch_result({*name, viewer.get_token().content_secret});
       } catch (const UserError& error) {
         queue_.push_switch_result({.error = error.what()});
@@ -90,9 +91,13 @@ class EmbeddedViewer {
     try {
       const std::optional<ApplicationEvent> event = queue_.pop_event(timeout);
       if (!event) return event_;
-      if (const auto* result = std::get_if<SwitchResult>(&*event); result && result->error.empty())
+      if (const auto* result = std::get_if<SwitchResult>(&*event); result && result->error.empty()) {
         content_secret_ = result->content_secret;
+        ++read_switch_count_;
+      }
       event_ = translator_.translate_event(*event, content_secret_);
+      if (const auto* played = std::get_if<QueuedSegment>(&*event); played && event_.type == BRAIDCAST_EVENT_SKIPPED)
+        report_dropped_segment(played->segment.commit.duration, event_.message);
     } catch (const std::exception& error) {
       event_ = translator_.translate_event(FinishedEvent{error.what()}, {});
       stop_viewer();
@@ -101,6 +106,12 @@ class EmbeddedViewer {
   }
 
  private:
+  void report_dropped_segment(Duration duration, std::string reason) {
+    post_request([this, duration, reason = std::move(reason), count = read_switch_count_](TimePoint, Viewer& viewer) {
+      if (count == switch_count_) viewer.report_dropped_segment(duration, reason);
+    });
+  }
+
   void post_request(std::function<void(TimePoint, Viewer&)> request) {
     loop_.post_task([this, request = std::move(request)] {
       viewer_->call_node([&](TimePoint now) { request(now, viewer_->get_node()); });
@@ -137,8 +148,11 @@ class EmbeddedViewer {
   // The reading thread's.
   BraidcastEvent event_{};
   EventTranslator translator_;
+  std::uint64_t read_switch_count_ = 0;
 
-  EventQueue queue_;
+  std::uint64_t switch_count_ = 0;  // The viewer thread's.
+  EventQueue queue_{
+      [this](Duration duration) { viewer_->get_node().report_dropped_segment(duration, EventQueue::kStalledReason); }};
   std::stop_source stop_source_;
   Secret content_secret_{};  // Set before the first event is queued, and then the reading thread's.
   EventLoop loop_;

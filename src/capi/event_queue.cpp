@@ -68,6 +68,7 @@ void EventQueue::drop_segment(const PlayedEvent& event) {
   keyframe_gate_.record_break();
   gaps_.add_dropped_media(commit.duration);
   push_skips({commit.descriptor.segment, 1, kStalledReason, commit.duration});
+  handle_drop_(commit.duration);
 }
 
 // An event for a long gap has its last number. The range must not include the number of an earlier event.

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <optional>
 
@@ -44,6 +45,10 @@ class EventQueue {
   static constexpr std::size_t kMaxUnreadEventCount = 1024;
   static constexpr std::string_view kStalledReason = "player_stalled";
 
+  // push_event calls `handle_drop` with the duration of each played segment that becomes a skip.
+  explicit EventQueue(std::function<void(Duration)> handle_drop = [](Duration) {})
+      : handle_drop_(std::move(handle_drop)) {}
+
   void push_event(const Event& event);
   // A successful one discards the unread segments and skips.
   void push_switch_result(SwitchResult result);
@@ -57,6 +62,7 @@ class EventQueue {
   void drop_segment(const PlayedEvent& event);
   void skip_unread_events();
 
+  std::function<void(Duration)> handle_drop_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<ApplicationEvent> events_;

@@ -85,18 +85,21 @@ void OriginSession::add_streams(const std::vector<StreamListEntry>& entries) {
 
 void OriginSession::handle_stream_event(const std::string& name, Stream& stream, const Event& event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
+    const auto report_drop = [&](std::string_view reason) {
+      stream.viewer->get_node().report_dropped_segment(played->segment.commit.duration, reason);
+    };
     PlayerSegment segment;
     try {
       segment = make_player_segment(*played, stream.viewer->get_node().get_token().content_secret);
     } catch (const UserError& error) {
       // One stream's publisher must not end the others.
       if (stream.skipped_count++ == 0) log_warning("{}: {}", format_stream_name(name), error.what());
-      return;
+      return report_drop("");
     }
     stream.activity_time = read_clock();
-    if (stream.release_gate.check_segment(stream.activity_time, *played)) {
+    if (const std::optional<SkipReason> reason = stream.release_gate.check_segment(stream.activity_time, *played)) {
       ++stream.skipped_count;
-      return;
+      return report_drop(format_skip_reason(*reason));
     }
     segment.follows_gap |= stream.release_gate.follows_skip();
     origin_.write_segment(segment, played->deadline - ReleaseGuard::kMinDuration, name);

@@ -10,6 +10,7 @@ namespace braidcast {
 void PlaybackReporter::switch_stream(const std::string& name) {
   has_unnumbered_stream_ = true;
   gaps_after_queue_ = {};
+  for (Report& report : pending_reports_) report.precedes_switch = true;
   pending_reports_.push_back({.next_stream_name = name});
   confirm_writes(0);
 }
@@ -93,6 +94,7 @@ void PlaybackReporter::drop_segment(Report& report, const std::string& reason) {
   report.gap = add_gaps(report.gap, make_exact_gap(report.segment.duration));
   report.cursor = make_cursor_after({report.segment.commit.value(), report.segment.local_ingest_time});
   count_skip(report);
+  if (!report.precedes_switch) handle_drop_(report.segment.duration, reason);
 }
 
 void PlaybackReporter::report_skip(const SkippedEvent& event, const PlaybackCursor& cursor) {

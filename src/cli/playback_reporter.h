@@ -16,10 +16,12 @@ namespace braidcast {
 class PlaybackReporter {
  public:
   using CursorHandler = std::function<void(const PlaybackCursor&)>;
+  using DropHandler = std::function<void(Duration, std::string_view reason)>;
 
   // `event_log` may be null. `handle_cursor` gets the output's cursor after each reported skip, and for add_cursor.
-  PlaybackReporter(EventLog* event_log, CursorHandler handle_cursor)
-      : event_log_(event_log), handle_cursor_(std::move(handle_cursor)) {}
+  // `handle_drop` gets each segment of the present stream that the viewer has released and the output has dropped.
+  PlaybackReporter(EventLog* event_log, CursorHandler handle_cursor, DropHandler handle_drop)
+      : event_log_(event_log), handle_cursor_(std::move(handle_cursor)), handle_drop_(std::move(handle_drop)) {}
 
   // Its event waits for the next played segment, and includes those that are dropped until then.
   void add_gap(const GapEvent& gap) { gaps_after_queue_.add_gap(gap); }
@@ -61,6 +63,7 @@ class PlaybackReporter {
     Duration lateness{};
     SegmentNumber write_number = 0;
     std::optional<std::string> next_stream_name;
+    bool precedes_switch = false;
   };
 
   void drop_segment(Report& report, const std::string& reason);
@@ -70,6 +73,7 @@ class PlaybackReporter {
 
   EventLog* event_log_;
   CursorHandler handle_cursor_;
+  DropHandler handle_drop_;
   std::deque<Report> pending_reports_;
   GapAccumulator gaps_;  // Before `pending_reports_`.
   GapAccumulator gaps_after_queue_;

@@ -37,10 +37,14 @@ WatchSession::WatchSession(const WatchConfig& config)
       shutdown_timer_(
           get_loop(),
           [this] { finish_output("the player did not read the rest of the output, or its disk has stalled"); }),
-      reporter_(process_.get_event_log(),
-                [this](const PlaybackCursor& cursor) {
-                  if (file_output_) file_output_->save_cursor(cursor);
-                }),
+      reporter_(
+          process_.get_event_log(),
+          [this](const PlaybackCursor& cursor) {
+            if (file_output_) file_output_->save_cursor(cursor);
+          },
+          [this](Duration duration, std::string_view reason) {
+            viewer_->get_node().report_dropped_segment(duration, reason);
+          }),
       status_tracker_(read_clock(), config.viewer.live_delay) {
   viewer_config_.entropy = generate_secret();
   viewer_.emplace(get_loop(), process_.make_host_config([this](const Event& event) { handle_event(event); }),

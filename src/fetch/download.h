@@ -82,7 +82,7 @@ class Download {
   TimePoint deadline{};
   int sent_count = 0;         // Packets that senders have sent, lost ones and copies included.
   bool is_abandoned = false;  // It cannot arrive in time at the present rate.
-  SkipReason abandonment_reason = SkipReason::kLate;
+  SkipReason abandonment_reason = SkipReason::kIncomplete;
   bool is_backfill = false;  // The BackfillScheduler requests its packets.
   TimePoint first_request_time = kNever;
   TimePoint loss_time = kNever;  // Since when a packet that was requested has been missing.

@@ -70,7 +70,7 @@ void JobTable::mark_copied(const Path& path, JobId id) {
 void JobTable::set_abandonment(SegmentNumber segment, std::optional<SkipReason> reason) {
   Download& download = *find_download(downloads_, segment);
   download.is_abandoned = reason.has_value();
-  download.abandonment_reason = reason.value_or(SkipReason::kLate);
+  download.abandonment_reason = reason.value_or(SkipReason::kIncomplete);
 }
 
 void JobTable::release_jobs(Path& path) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/reported_skip_reason.h"
 #include "protocol/wire.h"
 
 namespace braidcast {
@@ -11,16 +12,17 @@ namespace {
 constexpr Duration kReportInterval = 2s;
 // That of the player whose stalls it estimates, as in the `stall_ms` of a scenario's report.
 constexpr Duration kPlayerBufferDuration = 200ms;
+constexpr auto kSuspendedReason = static_cast<std::uint8_t>(DeviceSkipReason::kSuspended);
 
 std::uint32_t round_count(double value) { return saturate_cast<std::uint32_t>(value + 0.5); }
 std::uint32_t round_milliseconds(Duration duration) { return round_count(to_milliseconds(duration)); }
+
+}  // namespace
 
 // A connection that is not open may still belong to the previous stream.
 bool takes_reports(const Path& path) {
   return path.is_open() && path.get_connection().value().get_offer().logs_sessions;
 }
-
-}  // namespace
 
 QualityMeter::QualityMeter(std::uint64_t random_seed, bool has_sessions, NodeOutput& output)
     : output_(output),
@@ -59,13 +61,37 @@ void QualityMeter::emit_event(Event event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event); played != nullptr && !played->is_preroll)
     record_played(*played);
   if (const auto* skip = std::get_if<SkippedEvent>(&event); skip != nullptr && !skip->precedes_start) {
-    // kNoKeyframe is the consequence of an earlier skip, whose reason names the cause.
-    if (skip->reason != SkipReason::kNoKeyframe || session_.report.skipped_segments == 0)
-      session_.report.last_skip_reason = static_cast<std::uint8_t>(skip->reason);
-    session_.report.skipped_segments += skip->segment_count;
-    session_.skipped_duration += skip->duration;
+    // A reconnection gives kLate too.
+    const bool is_suspended = skip->reason == SkipReason::kLate && skip->follows_pause;
+    record_skip(is_suspended ? kSuspendedReason : static_cast<std::uint8_t>(skip->reason), skip->segment_count,
+                skip->duration);
   }
   output_.emit_event(std::move(event));
+}
+
+void QualityMeter::record_skip(std::uint8_t reason, int segment_count, Duration duration) {
+  // kNoKeyframe is the consequence of an earlier skip, whose reason names the cause.
+  if (reason != static_cast<std::uint8_t>(SkipReason::kNoKeyframe) || session_.report.skipped_segments == 0)
+    session_.report.last_skip_reason = reason;
+  session_.report.skipped_segments += segment_count;
+  session_.skipped_duration += duration;
+}
+
+void QualityMeter::add_dropped_segment(Duration duration, std::string_view reason) {
+  if (session_.report.played_segments == 0) return;
+  --session_.report.played_segments;
+  duration = std::clamp<Duration>(duration, 0s, session_.played_duration);
+  session_.played_duration -= duration;
+  // The segment was released in time, so the device has delayed it.
+  const bool is_suspended = reason == format_skip_reason(SkipReason::kLate);
+  record_skip(is_suspended ? kSuspendedReason : parse_reported_skip_reason(reason), 1, duration);
+}
+
+void QualityMeter::record_final_refusal(Refusal::Reason reason) {
+  ConnectionEnd& denial = session_.report.denial;
+  if (reason == Refusal::Reason::kExpiredToken) denial = ConnectionEnd::kExpiredToken;
+  if (reason == Refusal::Reason::kRevokedToken) denial = ConnectionEnd::kRevokedToken;
+  if (reason == Refusal::Reason::kViewerLimit) denial = ConnectionEnd::kViewerLimit;
 }
 
 void QualityMeter::record_played(const PlayedEvent& event) {
@@ -94,8 +120,13 @@ std::optional<QualityReport> QualityMeter::take_due_report(TimePoint now, const 
   if (recipient != nullptr && recipient != &path && takes_reports(*recipient) && is_usable(now, *recipient))
     return std::nullopt;
   session_.recipient = path.get_endpoint();
-  session_.report_time = now;
   sample_link(state.senders);
+  return take_report(now);
+}
+
+QualityReport QualityMeter::take_report(TimePoint now) {
+  session_.report_time = now;
+  session_.reported_skip_count = session_.report.skipped_segments;
   return make_report(now);
 }
 
@@ -130,7 +161,10 @@ QualityReport QualityMeter::make_report(TimePoint now) const {
 }
 
 std::optional<QualityReport> QualityMeter::make_final_report(TimePoint now, const Path& path) const {
-  if (!takes_reports(path)) return std::nullopt;
+  return takes_reports(path) ? std::optional(make_final_report(now)) : std::nullopt;
+}
+
+QualityReport QualityMeter::make_final_report(TimePoint now) const {
   QualityReport report = make_report(now);
   report.is_final = true;
   return report;

@@ -9,6 +9,9 @@
 
 namespace braidcast {
 
+// Whether `path` has an open connection to a seeder with a session log.
+bool takes_reports(const Path& path);
+
 // Measures a viewer's session from the events of its playout, which it passes on, and makes its QualityReports.
 class QualityMeter final : public NodeOutput {
  public:
@@ -28,14 +31,25 @@ class QualityMeter final : public NodeOutput {
   void record_stream_state(bool has_begun);
   // See Viewer::report_stall.
   void add_player_stall(Duration duration, bool is_continuation);
+  // See Viewer::report_dropped_segment.
+  void add_dropped_segment(Duration duration, std::string_view reason);
+  // For the refusal that ends the viewer.
+  void record_final_refusal(Refusal::Reason reason);
 
   // Returns a report if one is due and `path` is the sender that gets them. It stays with that sender while
   // `is_usable` holds for it, because each change costs lines in two session logs.
   std::optional<QualityReport> take_due_report(TimePoint now, const Path& path, const FetchState& state,
                                                bool (*is_usable)(TimePoint, const Path&));
+  // For a report that is sent now.
+  QualityReport take_report(TimePoint now);
+  [[nodiscard]] TimePoint get_report_time() const { return session_.report_time; }
+  [[nodiscard]] bool has_unreported_skip() const {
+    return session_.report.skipped_segments != session_.reported_skip_count;
+  }
   [[nodiscard]] bool is_recipient(const Path& path) const { return path.get_endpoint() == session_.recipient; }
   // Returns none unless the sender of `path` takes reports.
   [[nodiscard]] std::optional<QualityReport> make_final_report(TimePoint now, const Path& path) const;
+  [[nodiscard]] QualityReport make_final_report(TimePoint now) const;
 
   void send_burst(const Burst& burst) override { output_.send_burst(burst); }
   void emit_event(Event event) override;
@@ -54,6 +68,7 @@ class QualityMeter final : public NodeOutput {
     QualityReport report;  // Without the fields that make_report derives.
     TimePoint start_time = kNever;
     TimePoint report_time = kDistantPast;
+    std::uint32_t reported_skip_count = 0;
     Endpoint recipient;
     bool awaits_stream = false;
     bool has_stream_begun = false;
@@ -66,6 +81,7 @@ class QualityMeter final : public NodeOutput {
   };
 
   void record_played(const PlayedEvent& event);
+  void record_skip(std::uint8_t reason, int segment_count, Duration duration);
   void sample_link(const PathList& senders);
   [[nodiscard]] QualityReport make_report(TimePoint now) const;
 

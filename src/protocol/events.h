@@ -59,6 +59,7 @@ struct SkippedEvent {
   int segment_count = 1;        // How many segments that is. One event may report a long gap.
   bool is_estimate = false;     // No signed record shows where the missing media ends, so `duration` may be wrong.
   bool precedes_start = false;  // It is what a recorder has missed while it was not running.
+  bool follows_pause = false;   // The viewer's process was paused within the last live delay.
 };
 
 // Precedes a played segment that is not proven to continue the previous one. The bounds cover all source media that is

@@ -22,6 +22,7 @@ enum class ExtensionType : std::uint8_t {
   kWebSocketUrl = 64,
   kQualityReport = 66,
   kReplacedKey = 68,
+  kSessionDenial = 70,
   kEarlierSegment = 72,
   kStreamReports = 80,
   kStreamMember = 82,

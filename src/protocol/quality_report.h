@@ -10,6 +10,12 @@ namespace braidcast {
 enum class SessionTransport : std::uint8_t { kUdp, kWebTransport, kWebSocket };
 inline constexpr std::array<std::string_view, 3> kSessionTransportNames{"udp", "webtransport", "websocket"};
 
+// Why the connection that carried a session's reports has ended. The session may continue on other seeders.
+enum class ConnectionEnd : std::uint8_t { kNone, kTimeout, kShed, kExpiredToken, kRevokedToken, kViewerLimit };
+inline constexpr std::array<std::string_view, 6> kConnectionEndNames{"",        "timeout", "shed",
+                                                                     "expired", "revoked", "viewer_limit"};
+constexpr bool is_denial(ConnectionEnd end) { return end >= ConnectionEnd::kExpiredToken; }
+
 inline constexpr std::uint32_t kPartsPerMillion = 1'000'000;
 
 // A session is one viewer's time on one stream. Each report restates the totals of the whole session, so a reader that
@@ -18,7 +24,8 @@ struct QualityReport {
   std::uint64_t session_id = 0;  // Random.
   SessionTransport transport = SessionTransport::kUdp;
   bool is_final = false;
-  std::uint8_t last_skip_reason = 0;  // A SkipReason, possibly one of a later release.
+  std::uint8_t last_skip_reason = 0;            // See reported_skip_reason.h.
+  ConnectionEnd denial = ConnectionEnd::kNone;  // In a final report, the one that has ended the viewer.
 
   std::uint32_t period = 0;  // Counts the changes of the token or the transport.
   std::uint32_t age_ms = 0;

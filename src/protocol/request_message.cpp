@@ -36,7 +36,7 @@ void read_timing(WireReader& reader, RequestTiming& timing, std::span<Job> jobs)
 }
 
 // Each field is a varint of up to 5 bytes.
-constexpr std::size_t kMaxQualityReportSize = kExtensionHeaderSize + 11 + 5 * kQualityFields.size();
+constexpr std::size_t kMaxQualityReportSize = 2 * kExtensionHeaderSize + 12 + 5 * kQualityFields.size();
 
 void write_quality_report(WireWriter& writer, const QualityReport& report) {
   writer.write_u64(report.session_id);
@@ -108,6 +108,9 @@ ByteView encode_message(const Request& request, const MessageKey& key, MessageBu
   if (request.report.quality && writer.get_remaining_size() > kMaxQualityReportSize + kMacSize) {
     writer.write_extension(ExtensionType::kQualityReport,
                            [&] { write_quality_report(writer, *request.report.quality); });
+    if (const ConnectionEnd denial = request.report.quality->denial; is_denial(denial))
+      writer.write_extension(ExtensionType::kSessionDenial,
+                             [&] { writer.write_u8(static_cast<std::uint8_t>(denial)); });
   }
   return finish_message(writer, key);
 }
@@ -150,6 +153,13 @@ void read_message(WireReader& reader, Request& request) {
     }
     if (type == ExtensionType::kQualityReport) {
       read_quality_report(value, request.report.quality.emplace());
+      return true;
+    }
+    if (type == ExtensionType::kSessionDenial) {
+      const ConnectionEnd denial = value.read_bounded(ConnectionEnd::kViewerLimit);
+      std::optional<QualityReport>& quality = request.report.quality;
+      value.require_condition(quality && quality->is_final && is_denial(denial));
+      if (quality) quality->denial = denial;
       return true;
     }
     if (type != ExtensionType::kRequiredRate) return false;

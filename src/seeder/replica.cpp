@@ -200,7 +200,7 @@ void Replica::measure_audience(TimePoint now, const ServerStatistics& server) {
   for (const auto& [stream, counts] : server.reported_counts) {
     if (stream == get_stream()) reported_counts_ += counts;
   }
-  audience_.add_sample(now, reported_counts_.played_count + reported_counts_.skipped_count);
+  audience_.add_sample(now, reported_counts_.played_count + reported_counts_.recent_skip_count);
 }
 
 void Replica::StreamOutput::emit_event(Event event) {

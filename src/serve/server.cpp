@@ -30,6 +30,16 @@ constexpr Duration kMinClockStep = 100ms;
 constexpr int kMinBatchedViewerCount = 100;
 constexpr std::size_t kPrefetchBatchSize = 64;
 
+// After an outage or a pause of the encoder, a viewer reports more skips than were due since its previous request.
+std::uint64_t count_recent_skips(const ReportedCounts& increase, Duration request_interval,
+                                 const SegmentWindow& window) {
+  const Commit* commit = window.get_newest_commit();
+  const std::int64_t due_count =
+      commit == nullptr ? 0
+                        : std::max(request_interval, 0us) / std::max<Duration>(commit->descriptor.target_duration, 1ms);
+  return std::min<std::uint64_t>(increase.skipped_count, due_count + 1);
+}
+
 }  // namespace
 
 Server::Server(const ServerConfig& config, NodeOutput& output)
@@ -161,6 +171,7 @@ void Server::process_timeouts(TimePoint now) {
     }
   }
   if (host_state_.neighbors) viewer_reporter_.send_due_reports(now, connections_, *host_state_.neighbors, output_);
+  session_recorder_.write_due_records(now);
   scheduler_.set_load(get_load(now));
   cpu_.add_delay(scheduler_.get_cpu_backlog_duration(now));
   scheduler_.send_due_messages(now);
@@ -357,6 +368,7 @@ bool Server::migrate_connection(TimePoint now, const Endpoint& source, const Req
 
 void Server::apply_newest_request(TimePoint now, const Request& request, std::uint32_t index) {
   Connection& connection = connections_[index];
+  const Duration request_interval = now - std::max(connection.idle_start_time, connection.open_time);
   connection.idle_start_time = now;
   connection.known_segment = request.known_segment;
   connection.needs_exact_timing = request.timing.has_value();
@@ -367,8 +379,11 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
   update_grant(now, request, connection);
   reserve_transport_overhead(now, connection, connection.grant.committed_rate);
 
-  streams_[connection.stream_index].reported_counts +=
-      connection.report_totals.apply_report(request.report, statistics_);
+  ReportedCounts increase = connection.report_totals.apply_report(request.report, statistics_);
+  if (increase.skipped_count > 0)
+    increase.recent_skip_count =
+        count_recent_skips(increase, request_interval, streams_[connection.stream_index].content->window);
+  streams_[connection.stream_index].reported_counts += increase;
   if (request.report.quality) {
     session_recorder_.add_report(now, get_unix_time_offset(), connection,
                                  streams_[connection.stream_index].content->get_stream_name(), *request.report.quality);
@@ -401,7 +416,7 @@ void Server::authenticate_session(TimePoint now, const Endpoint& peer, const Ses
 
 void Server::close_connection(TimePoint now, std::uint32_t index) {
   Connection& connection = connections_[index];
-  session_recorder_.remove_connection(connection.id, find_connection_end(now, connection));
+  session_recorder_.remove_connection(now, connection.id, find_connection_end(now, connection));
   scheduler_.remove_connection(index);
   release_grant(index);
   reserve_transport_overhead(now, connection, {});

@@ -19,10 +19,12 @@ enum class ReplicationBacklog : std::uint8_t { kNone, kAfterViewers, kBeforeView
 struct ReportedCounts {
   std::uint64_t played_count = 0;
   std::uint64_t skipped_count = 0;
+  std::uint64_t recent_skip_count = 0;  // Those of the skips that were reported when they were due.
 
   void operator+=(const ReportedCounts& other) {
     played_count += other.played_count;
     skipped_count += other.skipped_count;
+    recent_skip_count += other.recent_skip_count;
   }
 };
 

@@ -7,11 +7,6 @@
 
 namespace braidcast {
 
-// Why the connection that carried a session's reports has ended. The session may continue on other seeders.
-enum class ConnectionEnd : std::uint8_t { kNone, kTimeout, kShed, kExpiredToken, kRevokedToken, kViewerLimit };
-inline constexpr std::array<std::string_view, 6> kConnectionEndNames{"",        "timeout", "shed",
-                                                                     "expired", "revoked", "viewer_limit"};
-
 // One line of the session log: a viewer's claims, with the token and the stream that the seeder has authenticated.
 struct SessionRecord {
   std::int64_t unix_time_ms = 0;  // When the report arrived.
@@ -20,6 +15,7 @@ struct SessionRecord {
   Endpoint address;         // With port 0, it is omitted.
   ConnectionEnd end = ConnectionEnd::kNone;
   QualityReport report;
+  std::uint32_t end_delay_ms = 0;  // From the report until a seeder ended the connection for a denial.
 
   bool operator==(const SessionRecord&) const = default;
 };

@@ -6,6 +6,11 @@ namespace {
 constexpr Duration kIncidentRecordInterval = 10s;
 // For one connection, whatever its viewer claims. A switch of streams takes three records.
 constexpr double kMaxRecordsPerSecond = 3;
+// After this long without a report, the viewer reports to another seeder, or its final report was lost.
+constexpr Duration kReportTimeout = 7s;
+// The end of a connection that has outlived its reports by this much says nothing about their session.
+constexpr Duration kEntryTimeout = 15s;
+constexpr Duration kScanInterval = 2s;
 
 }  // namespace
 
@@ -33,18 +38,37 @@ void SessionRecorder::add_report(TimePoint now, Duration unix_time_offset, const
   record.token_id = connection.session.token_id;
   record.stream_name = stream_name;
   record.address = connection.endpoint;
+  record.end = report.denial;
   record.report = report;
+  entry.report_time = now;
   const Duration interval = entry.has_new_incident ? kIncidentRecordInterval : kSessionRecordInterval;
   if (entry.has_new_state || now - entry.write_time >= interval) try_write(now, entry);
 }
 
-void SessionRecorder::remove_connection(ConnectionId id, ConnectionEnd end) {
+void SessionRecorder::remove_connection(TimePoint now, ConnectionId id, ConnectionEnd end) {
   const auto iterator = entries_.find(id);
   if (iterator == entries_.end()) return;
   Entry& entry = iterator->second;
-  if (!entry.record.report.is_final) entry.record.end = end;
-  if (!entry.is_written || entry.record.end != ConnectionEnd::kNone) sink_->add_record(entry.record);
+  if (!entry.record.report.is_final && end != ConnectionEnd::kNone) {
+    entry.record.end = end;
+    if (is_denial(end)) entry.record.end_delay_ms = static_cast<std::uint32_t>((now - entry.report_time) / 1ms);
+    entry.is_written = false;
+  }
+  if (!entry.is_written) sink_->add_record(entry.record);
   entries_.erase(iterator);
+}
+
+void SessionRecorder::write_due_records(TimePoint now) {
+  if (now < scan_time_) return;
+  scan_time_ = now + kScanInterval;
+  for (auto iterator = entries_.begin(); iterator != entries_.end();) {
+    const auto current = iterator++;
+    Entry& entry = current->second;
+    const bool is_incident_due = entry.has_new_incident && now - entry.write_time >= kIncidentRecordInterval;
+    if (!entry.is_written && (entry.has_new_state || is_incident_due || now - entry.report_time >= kReportTimeout))
+      try_write(now, entry);
+    if (entry.is_written && now - entry.report_time >= kEntryTimeout) entries_.erase(current);
+  }
 }
 
 void SessionRecorder::try_write(TimePoint now, Entry& entry) {

@@ -22,7 +22,10 @@ class SessionRecorder {
   [[nodiscard]] bool has_sink() const { return sink_ != nullptr; }
   void add_report(TimePoint now, Duration unix_time_offset, const Connection& connection, std::string_view stream_name,
                   const QualityReport& report);
-  void remove_connection(ConnectionId id, ConnectionEnd end);
+  void remove_connection(TimePoint now, ConnectionId id, ConnectionEnd end);
+  // Writes the held reports that no later one has replaced in time. It needs no timeout of its own, because a
+  // connection that is in use causes many.
+  void write_due_records(TimePoint now);
 
  private:
   struct Entry {
@@ -30,6 +33,7 @@ class SessionRecorder {
     bool is_written = true;
     bool has_new_state = false;     // Since the last write, a period has begun or ended, or playing has begun.
     bool has_new_incident = false;  // The same for a skip or a stall.
+    TimePoint report_time = kDistantPast;
     TimePoint write_time = kDistantPast;
     EventBudget write_budget;
   };
@@ -38,6 +42,7 @@ class SessionRecorder {
 
   SessionSink* sink_;
   absl::flat_hash_map<ConnectionId, Entry> entries_;
+  TimePoint scan_time_ = kDistantPast;
 };
 
 }  // namespace braidcast

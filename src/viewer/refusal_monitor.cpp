@@ -50,9 +50,11 @@ void RefusalMonitor::add_refusal(TimePoint now, const Endpoint& source, const Re
   std::erase_if(refusals_, [&](const auto& item) { return item.first == source; });
   // The stream may not have started yet, so the viewer waits for it.
   if (refusal.reason != Refusal::Reason::kUnknownStream) refusals_.emplace_back(source, refusal);
-  if (!is_final_) message_ = format_refusal(source, refusal);
+  if (is_final_) return;
+  message_ = format_refusal(source, refusal);
+  reason_ = refusal.reason;
   // In a large pool, only one of its senders may learn that a viewer exceeds the limit.
-  is_final_ |= has_viewer_limit_ && refusal.reason == Refusal::Reason::kViewerLimit;
+  is_final_ = has_viewer_limit_ && refusal.reason == Refusal::Reason::kViewerLimit;
 }
 
 void RefusalMonitor::clear_refusals() {
@@ -71,7 +73,9 @@ std::optional<std::string> RefusalMonitor::find_final_refusal(TimePoint now, Tim
   // One seeder's wall clock may be wrong.
   std::size_t missing_count = was_accepted && candidate_count > 1 ? 2 : 1;
   for (const auto& [source, refusal] : refusals_) {
-    if (recognizes_token(refusal.reason) && --missing_count == 0) return format_refusal(source, refusal);
+    if (!recognizes_token(refusal.reason) || --missing_count > 0) continue;
+    reason_ = refusal.reason;
+    return format_refusal(source, refusal);
   }
   const std::size_t quorum =
       was_accepted ? candidate_count / 2 + 1 : std::min(bootstrap_count_ / 2 + 1, kMaxBootstrapQuorum);

@@ -26,6 +26,8 @@ class RefusalMonitor {
   // Returns the error with which the viewer must finish, if any. `contact_time` is when a seeder last served it, or
   // kDistantPast.
   std::optional<std::string> find_final_refusal(TimePoint now, TimePoint contact_time, std::size_t candidate_count);
+  // That of the refusal with which it must finish.
+  [[nodiscard]] Refusal::Reason get_final_reason() const { return reason_; }
   // The latest refusal since that contact, or an empty string.
   [[nodiscard]] const std::string& get_message() const { return message_; }
   [[nodiscard]] std::size_t get_bootstrap_count() const { return bootstrap_count_; }
@@ -41,6 +43,7 @@ class RefusalMonitor {
   TimePoint refusal_time_ = kNever;                     // Of the first refusal since the last contact.
   std::vector<std::pair<Endpoint, Refusal>> refusals_;  // One per address, since that contact.
   std::string message_;
+  Refusal::Reason reason_{};
 };
 
 }  // namespace braidcast

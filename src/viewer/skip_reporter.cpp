@@ -417,7 +417,8 @@ void SkipReporter::report_skip(SkippedEvent event) {
   if (event.duration <= 0s) return;
   // The senders and the publisher are not the cause of what a viewer could not request or receive while it was paused.
   const bool is_missing = event.reason == SkipReason::kIncomplete || event.reason == SkipReason::kUnpublished;
-  if (is_missing && run_time_ - resume_time_ < schedule_.get_live_delay()) event.reason = SkipReason::kLate;
+  event.follows_pause = run_time_ - resume_time_ < schedule_.get_live_delay();
+  if (is_missing && event.follows_pause) event.reason = SkipReason::kLate;
   event.is_estimate |= event.reason == SkipReason::kPossibleRepeat;
   cursor_.record_skip(event.duration);
   // A stream begins at its first keyframe.

@@ -68,6 +68,7 @@ void Viewer::switch_stream(TimePoint now, std::string_view name) {
   ViewerToken token = select_stream(needs_next_token ? next_token_ : config_.token, name);
   if (is_finished_) return;
   playout_->report_played_segment();
+  offer_reporter_.finish_session(now, fetcher_.get_paths());
   config_.token = std::move(token);
   is_idle_ = false;
   stream_verifier_ = StreamVerifier(config_.token, config_.signature_cache);
@@ -185,6 +186,7 @@ void Viewer::begin_shutdown(TimePoint now) {
 void Viewer::finish_viewer(TimePoint now, std::string error) {
   is_finished_ = true;
   playout_->report_played_segment();
+  offer_reporter_.finish_session(now, fetcher_.get_paths());
   // The sender that is likeliest to be alive gets the last report.
   const auto get_priority = [](const auto& path) { return std::pair(path->is_open(), path->get_last_receive_time()); };
   while (!fetcher_.get_paths().empty()) {
@@ -230,8 +232,10 @@ void Viewer::request_certificate(TimePoint now) {
 
 void Viewer::check_contact(TimePoint now) {
   const TimePoint contact_time = selector_.get_contact_time();
-  if (const auto error = refusals_.find_final_refusal(now, contact_time, selector_.get_candidate_count()))
+  if (const auto error = refusals_.find_final_refusal(now, contact_time, selector_.get_candidate_count())) {
+    fetcher_.get_quality_meter().record_final_refusal(refusals_.get_final_reason());
     return finish_viewer(now, *error);
+  }
 
   if (warning_time_ == kNever || !lacks_contact(now)) warning_time_ = now + kContactWarningDelay;
   if (now < warning_time_) return;
@@ -274,7 +278,12 @@ void Viewer::handle_welcome(TimePoint now, const ConnectionOffer& offer, const W
   fetcher_.get_quality_meter().record_stream_state(welcome.has_open_stream);
   playout_->add_welcome(now, welcome);
   playout_->add_offer(offer);
-  selector_.add_welcome(now, offer, welcome);
+  ConnectionOffer remaining_offer = offer;
+  if (fetcher_.get_paths().empty() && !fetcher_.is_playing() &&
+      offer_reporter_.add_offer(now, offer, make_credential(config_, config_.token))) {
+    remaining_offer.available_rate = {};
+  }
+  selector_.add_welcome(now, remaining_offer, welcome);
   epoch_reporter_->add_welcome(now, offer.endpoint, welcome);
 }
 

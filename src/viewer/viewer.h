@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "fetch/offer_reporter.h"
 #include "protocol/stream_verifier.h"
 #include "viewer/epoch_reporter.h"
 #include "viewer/playout.h"
@@ -102,6 +103,11 @@ class Viewer : public Node, private FetchObserver {
   void report_stall(Duration duration, bool is_continuation = false) {
     fetcher_.get_quality_meter().add_player_stall(duration, is_continuation);
   }
+  // For a played segment of the present stream that the driver has dropped, and reported as skipped with `reason`. The
+  // session log then counts it as skipped. The NodeOutput may call it.
+  void report_dropped_segment(Duration duration, std::string_view reason) {
+    fetcher_.get_quality_meter().add_dropped_segment(duration, reason);
+  }
   // With the name and the content secret of the present stream.
   [[nodiscard]] const ViewerToken& get_token() const { return config_.token; }
   // By which the seeders count it against the viewer limit of its token.
@@ -170,6 +176,7 @@ class Viewer : public Node, private FetchObserver {
   RefusalMonitor refusals_;
   StreamVerifier stream_verifier_;
   ViewerFetcher fetcher_;
+  OfferReporter offer_reporter_{fetcher_.get_quality_meter(), output_};
   SenderSelector selector_;
   std::unique_ptr<Playout> playout_;
   std::unique_ptr<EpochReporter> epoch_reporter_ = std::make_unique<EpochReporter>(fetcher_);

@@ -107,6 +107,24 @@ def test_blocked_and_full_disks_delay_no_media(deployment, tmp_path, long_sample
             wait_until(lambda: (pipe.read(1 << 16), count_records("written"))[1], "queued records")
 
 
+def test_segments_that_a_stalled_player_loses_count_as_skipped(deployment, tmp_path, long_sample_path):
+    seeders = [deployment.start_seeder("--session-log", tmp_path / f"sessions{index}") for index in range(4)]
+    deployment.start_publisher(long_sample_path).wait_for_events("published", 3)
+    os.mkfifo(tmp_path / "player")
+    with open(tmp_path / "player", "r+b", buffering=0):
+        fan = deployment.start_viewer("--output", tmp_path / "player")
+        fan.wait_for_events("skipped", 3, timeout_s=60)
+        fan.terminate()
+        fan.wait(30)
+    for seeder in seeders:
+        seeder.terminate()
+    for seeder in seeders:
+        seeder.wait(30)
+    report = make_report(tmp_path)
+    stalled_count = sum(event["reason"] == "player_stalled" for event in fan.read_events("skipped"))
+    assert 3 <= report["skipped_segments"] <= stalled_count
+
+
 def test_report_never_overwrites_a_log_or_repeats_a_token(deployment, tmp_path):
     (tmp_path / "log").write_text("")
     result = run_braidcast("audience-report", tmp_path / "log", "--report", tmp_path / "log")

@@ -60,8 +60,10 @@ SegmentForecasts ReliableScheduler::select_segments(TimePoint now, const RateAll
   DataRate link_rate = state_.delivery.get_rate(state_.shortest_rtt);
   // Below the window, the connections deliver only what they were asked for.
   if (!state_.window.is_link_limited()) link_rate = std::max(link_rate, stream_rate * kMinUnlimitedRateFactor);
-  SkipReason reason = state_.window.is_link_limited() ? SkipReason::kCongestion : SkipReason::kLate;
-  if (granted_rate < std::min(link_rate, stream_rate * 1.5)) reason = SkipReason::kIncomplete;
+  // A full window alone shows no slow link, since a retransmission fills it at any rate.
+  const bool is_congested =
+      state_.window.is_link_limited() && link_rate < stream_rate * 1.5 && link_rate <= granted_rate;
+  const SkipReason reason = is_congested ? SkipReason::kCongestion : SkipReason::kIncomplete;
 
   const SegmentForecasts forecasts = forecast_segments(now, state_);
   SegmentForecasts selection = select_reliable_segments(now, state_, forecasts, std::min(link_rate, granted_rate));

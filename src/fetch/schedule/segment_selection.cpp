@@ -215,15 +215,12 @@ bool can_start_playing(TimePoint now, const FetchState& state) {
 
 SkipReason find_abandonment_reason(const FetchState& state) {
   DataRate allowed_rate;
-  DataRate offered_rate;
-  for (const Path* path : state.senders) {
-    allowed_rate += path->get_allowed_rate();
-    offered_rate += path->get_grant().is_partial() || path->is_saturated() ? path->get_grant().get_committed_rate()
-                                                                           : path->get_grant().get_burst_rate();
-  }
+  for (const Path* path : state.senders) allowed_rate += path->get_allowed_rate();
   const DataRate required_rate = state.subscription.profile.get_rate() * kSufficientRateFactor;
-  if (std::min(allowed_rate, state.link.get_link_rate()) < required_rate) return SkipReason::kCongestion;
-  return offered_rate < required_rate ? SkipReason::kIncomplete : SkipReason::kLate;
+  // Without a sender, rate control has allowed nothing, but is not the cause.
+  const bool is_congested =
+      !state.senders.empty() && std::min(allowed_rate, state.link.get_link_rate()) < required_rate;
+  return is_congested ? SkipReason::kCongestion : SkipReason::kIncomplete;
 }
 
 }  // namespace braidcast

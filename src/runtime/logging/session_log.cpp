@@ -10,7 +10,7 @@
 #include <mutex>
 #include <vector>
 
-#include "protocol/events.h"
+#include "protocol/reported_skip_reason.h"
 #include "runtime/logging/background_writer.h"
 #include "runtime/logging/log.h"
 #include "runtime/logging/output_check.h"
@@ -39,9 +39,10 @@ void format_session_record(const SessionRecord& record, std::string& output) {
   for (const auto& [name, member] : kQualityFields) {
     if (report.*member != 0) fmt::format_to(line, FMT_COMPILE(R"(,"{}":{})"), name, report.*member);
   }
-  if (report.skipped_segments > 0 && report.last_skip_reason < kSkipReasonNames.size())
-    add_text("last_skip_reason", kSkipReasonNames[report.last_skip_reason]);
-  add_text("end", report.is_final ? "left" : kConnectionEndNames.at(static_cast<std::size_t>(record.end)));
+  if (report.skipped_segments > 0) add_text("last_skip_reason", format_reported_skip_reason(report.last_skip_reason));
+  const bool has_left = report.is_final && !is_denial(record.end);
+  add_text("end", has_left ? "left" : kConnectionEndNames.at(static_cast<std::size_t>(record.end)));
+  if (record.end_delay_ms != 0) fmt::format_to(line, FMT_COMPILE(R"(,"end_delay_ms":{})"), record.end_delay_ms);
   if (record.address.port != 0) add_text("address", format_endpoint(record.address));
   output.append(buffer.data(), buffer.size()).append("}\n");
 }

@@ -75,6 +75,16 @@ TEST(ViewerFaultTest, GivesTheReasonLateForAllThatASuspensionCosts) {
   }
 }
 
+TEST(ViewerFaultTest, AbandonedSegmentIsNotLate) {
+  const SimulationResult result = simulate_viewer_fault("partition", 3);
+  EXPECT_GE(result.report.total.skipped_segments, 20);
+  for (const NodeEvent& event : result.events) {
+    if (const auto* skip = std::get_if<SkippedEvent>(&event.event)) {
+      EXPECT_STRNE(format_skip_reason(skip->reason), "late");
+    }
+  }
+}
+
 TEST(ViewerFaultTest, ReturnsToTheLiveEdgeAfterAMinuteWithoutALink) {
   expect_return_to_live_edge(simulate_viewer_fault("partition", 60), 60);
 }

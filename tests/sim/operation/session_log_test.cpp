@@ -45,6 +45,13 @@ class SessionLogTest : public testing::Test, protected RecordList, protected Nod
   [[nodiscard]] std::int64_t count_played(char label) const {
     return std::ranges::count(get_observations(kViewerPort).played_labels, label);
   }
+  void block_viewer(
+      Duration duration, const std::function<void()>& call = [] {}) {
+    for (int port = 1; port <= kSeederCount; ++port) block_link(port, kViewerPort);
+    call();
+    advance_time(duration);
+    for (int port = 1; port <= kSeederCount; ++port) unblock_link(port, kViewerPort);
+  }
   void stop_viewer(Viewer& viewer) {
     viewer.begin_shutdown(get_time());
     advance_time(1s);
@@ -94,6 +101,99 @@ TEST_F(SessionLogTest, ExpiryIsTheEndOfTheSession) {
   start_viewer(kViewerPort, {3}, make_token(7, 20s));
   advance_time(20s);
   EXPECT_EQ(make_report(7)["fan"]["sessions"].at(0)["end"], "expired");
+}
+
+TEST_F(SessionLogTest, DroppedSegmentCountsAsSkippedAndNotAsPlayed) {
+  Viewer& viewer = start_viewer(kViewerPort, {3}, make_token(7));
+  advance_time(15s);
+  for (int count = 0; count < 3; ++count) viewer.report_dropped_segment(1s, "player_stalled");
+  stop_viewer(viewer);
+  const AudienceJson report = make_report(7);
+  EXPECT_EQ(report["played_segments"], count_played('a') - 3);
+  EXPECT_EQ(report["skipped_segments"], 3);
+  EXPECT_NEAR(report["viewer_minutes"].get<double>() * 60, static_cast<double>(count_played('a') - 3), 0.1);
+  EXPECT_EQ(report["fan"]["sessions"].at(0)["incidents"].at(0)["cause"], "device");
+}
+
+TEST_F(SessionLogTest, LinkOutageIsNotBlamedOnTheDevice) {
+  Viewer& viewer = start_viewer(kViewerPort, {3}, make_token(7));
+  for (const Duration duration : {6s, 9s, 12s}) {
+    advance_time(12s);
+    block_viewer(duration);
+  }
+  advance_time(12s);
+  stop_viewer(viewer);
+  const AudienceJson incidents = make_report(7)["fan"]["sessions"].at(0)["incidents"];
+  EXPECT_GE(incidents.size(), 3);
+  for (const AudienceJson& incident : incidents) EXPECT_NE(incident["cause"], "device");
+}
+
+TEST_F(SessionLogTest, SessionBeforeASwitchIsLoggedWithoutItsFinalReport) {
+  Viewer& viewer = start_viewer(kViewerPort, {3}, make_token(7));
+  for (const char* name : {"league/b", "league/a", "league/b", "league/a"}) {
+    advance_time(30s);
+    block_viewer(500ms, [&] { viewer.switch_stream(get_time(), name); });
+  }
+  advance_time(12s);
+  EXPECT_NEAR(make_report()["streams"]["league/b"]["played_segments"].get<double>(),
+              static_cast<double>(count_played('b')), 6);
+}
+
+TEST_F(SessionLogTest, ViewersThatAFullPoolNeverServesHaveSessions) {
+  constexpr int kViewerCount = 30;
+  set_segment_size(500'000);
+  for (int port = 1; port <= kSeederCount; ++port) {
+    start_seeder(port, {.upload_cap = DataRate::from_mbps(20), .peers = make_endpoints({1, 2}), .session_sink = this});
+    advance_time(3s);
+  }
+  std::vector<Viewer*> viewers;
+  for (int index = 0; index < kViewerCount; ++index) {
+    viewers.push_back(&start_viewer(kViewerPort + index, {3}, make_token(index + 1)));
+    advance_time(200ms);
+  }
+  advance_time(12s);
+  EXPECT_EQ(make_report()["sessions"], kViewerCount);
+  int unserved_count = 0;
+  for (int index = 0; index < kViewerCount; ++index) {
+    viewers[index]->begin_shutdown(get_time());
+    unserved_count += get_observations(kViewerPort + index).played_labels.empty() ? 1 : 0;
+  }
+  advance_time(1s);
+  EXPECT_GE(unserved_count, 5);
+  EXPECT_EQ(make_report()["sessions_without_playback"], unserved_count);
+  for (int index = 0; index < kViewerCount; ++index)
+    EXPECT_EQ(make_report(index + 1)["fan"]["sessions"].at(0)["end"], "left") << index;
+}
+
+TEST_F(SessionLogTest, ViewerLimitIsTheEndOfEachExcessSession) {
+  const ViewerToken token =
+      select_stream(issue_viewer_token(derive_issuer_key(kKey), 7, 0, /*viewer_limit=*/2, {"league"}), "league/a");
+  for (int index = 0; index < 12; ++index) {
+    start_viewer(kViewerPort + index, {3}, token);
+    advance_time(1s);
+  }
+  advance_time(20s);
+  const AudienceJson sessions = make_report(7)["fan"]["sessions"];
+  EXPECT_EQ(std::ranges::count_if(sessions, [](const auto& session) { return session["end"] == "viewer_limit"; }), 10);
+}
+
+TEST_F(SessionLogTest, SeedersCountEverySkipOfALongOutageAndNoFurtherViewer) {
+  std::vector<Seeder*> seeders;
+  for (int port = 1; port <= kSeederCount; ++port) {
+    seeders.push_back(&start_seeder(port, {.peers = make_endpoints({1, 2})}));
+    advance_time(3s);
+  }
+  start_viewer(kViewerPort, {3}, make_token(7));
+  advance_time(10s);
+  block_viewer(300s);
+  for (int second = 0; second < 20; ++second) {
+    advance_time(1s);
+    double viewer_count = 0;
+    for (const Seeder* seeder : seeders) {
+      for (const ReplicaStatistics& stream : seeder->get_statistics().streams) viewer_count += stream.viewer_count;
+    }
+    EXPECT_LT(viewer_count, 2.5) << second;
+  }
 }
 
 TEST_F(SessionLogTest, WaitForTheStreamIsNoStartupTime) {

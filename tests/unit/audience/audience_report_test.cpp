@@ -6,6 +6,7 @@
 #include "audience/session_parser.h"
 #include "common/error.h"
 #include "common/random.h"
+#include "protocol/reported_skip_reason.h"
 #include "runtime/logging/session_log.h"
 #include "testbed/report/file_io.h"
 
@@ -96,6 +97,7 @@ TEST(AudienceReportTest, FanReportTellsAStreamFaultFromALossyLinkAndARevocation)
   }
   records.push_back(make_record(7, 0, 300, 5));
   records.back().report.loss_ppm = 200'000;
+  records.push_back(make_record(7, 0, 398, 5));
   records.back().end = ConnectionEnd::kRevokedToken;
 
   const AudienceJson report = make_report(records, 7);
@@ -110,6 +112,32 @@ TEST(AudienceReportTest, FanReportTellsAStreamFaultFromALossyLinkAndARevocation)
   EXPECT_EQ(session["end"], "revoked");
   EXPECT_THAT(format_audience_summary(report), HasSubstr("08:05:00 UTC: 3 skipped"));
   EXPECT_THAT(format_audience_summary(make_report(records, 99)), HasSubstr("no session of this token"));
+}
+
+TEST(AudienceReportTest, DenialEndsASessionOnlyIfThatDidNotContinue) {
+  std::vector<SessionRecord> records{make_record(1, 0, 60), make_record(1, 0, 63)};
+  records[0].end = ConnectionEnd::kExpiredToken;
+  records[0].end_delay_ms = 2000;
+  records[1].report.is_final = true;
+  EXPECT_THAT(format_audience_summary(make_report(records, 1)), HasSubstr("08:01:02 UTC: the token expired"));
+  records[1] = make_record(1, 0, 75);
+  records[1].report.is_final = true;
+  EXPECT_EQ(make_report(records, 1)["fan"]["sessions"].at(0)["end"], "left");
+}
+
+TEST(AudienceReportTest, DeviceIsTheCauseOnlyForAReasonOfTheDevice) {
+  for (const auto& [reason, cause] : {std::pair("late", "unknown"), std::pair("", "unknown"),
+                                      std::pair("suspended", "device"), std::pair("player_stalled", "device")}) {
+    SessionRecord record = make_record(1, 0, 60, 5);
+    record.report.last_skip_reason = parse_reported_skip_reason(reason);
+    std::string line;
+    format_session_record(record, line);
+    std::vector<SessionRecord> records;
+    parse_session_records(line, [&](const SessionRecord& each) { records.push_back(each); });
+    const AudienceJson incident = make_report(records, 1)["fan"]["sessions"].at(0)["incidents"].at(0);
+    EXPECT_EQ(incident["cause"], cause) << reason;
+    EXPECT_EQ(incident["skip_reason"], *reason != '\0' ? AudienceJson(reason) : AudienceJson());
+  }
 }
 
 TEST(AudienceReportTest, PageEscapesText) {

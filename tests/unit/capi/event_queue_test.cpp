@@ -54,6 +54,20 @@ TEST(EventQueueTest, CountsALongGapAsSeveralSegmentsWithoutAPlayedNumber) {
               ElementsAre("played 1", "late 95+5", "played 100", "unpublished 101+2", "played 103"));
 }
 
+TEST(EventQueueTest, ReportsEachDroppedSegmentOnce) {
+  int dropped_count = 0;
+  EventQueue queue([&](Duration) { ++dropped_count; });
+  for (SegmentNumber segment = 1; segment <= 100; ++segment) {
+    PlayedEvent event = make_played_event(segment, segment % 3 == 1);
+    event.segment.commit.descriptor.target_duration = 1s;
+    event.deadline = TimePoint{segment * 1s};
+    queue.push_event(event);
+  }
+  const auto is_played = [](const std::string& line) { return line.starts_with("played"); };
+  EXPECT_GT(dropped_count, 90);
+  EXPECT_EQ(dropped_count + std::ranges::count_if(drain_queue(queue), is_played), 100);
+}
+
 TEST(EventQueueTest, StalledReaderResumesAtAKeyframeAndLearnsOfEverySkip) {
   EventQueue queue;
   for (SegmentNumber segment = 0; segment < 1002; ++segment) {

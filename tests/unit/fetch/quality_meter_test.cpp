@@ -4,6 +4,8 @@
 
 #include <initializer_list>
 
+#include "protocol/reported_skip_reason.h"
+
 namespace braidcast {
 namespace {
 
@@ -32,6 +34,17 @@ TEST(QualityMeterTest, SkipUntilTheNextKeyframeKeepsTheReasonOfItsCause) {
   EXPECT_EQ(find_reported_reason({kLate, kNoKeyframe}), kLate);
   EXPECT_EQ(find_reported_reason({kLate, kNoKeyframe, kCongestion, kNoKeyframe}), kCongestion);
   EXPECT_EQ(find_reported_reason({kNoKeyframe}), kNoKeyframe);
+}
+
+TEST(QualityMeterTest, LateSkipIsASuspensionOnlyAfterAPause) {
+  NullOutput output;
+  QualityMeter meter(1, true, output);
+  meter.advance_time({});
+  for (const bool follows_pause : {false, true}) {
+    meter.emit_event(SkippedEvent{.reason = SkipReason::kLate, .duration = 1s, .follows_pause = follows_pause});
+    EXPECT_EQ(format_reported_skip_reason(meter.take_report({}).last_skip_reason),
+              follows_pause ? "suspended" : "late");
+  }
 }
 
 }  // namespace

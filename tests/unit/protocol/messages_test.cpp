@@ -118,6 +118,14 @@ TEST(MessageTest, RejectsAJobOfAnUnknownPriority) {
   EXPECT_FALSE(decode_message<Request>(encode_message(request, kKey, buffer)).has_value());
 }
 
+TEST(MessageTest, OnlyAFinalQualityReportHasADenial) {
+  Request request{.report = {.quality = QualityReport{.is_final = true, .denial = ConnectionEnd::kViewerLimit}}};
+  EXPECT_EQ(transcode_message(request).report.quality, request.report.quality);
+  request.report.quality.value().is_final = false;
+  MessageBuffer buffer;
+  EXPECT_FALSE(decode_message<Request>(encode_message(request, kKey, buffer)).has_value());
+}
+
 TEST(MessageTest, LargestRequestRoundTrips) {
   Random random(1);
   Request request{

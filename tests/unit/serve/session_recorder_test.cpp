@@ -15,6 +15,7 @@ class SessionRecorderTest : public testing::Test, public SessionSink {
       report_.age_ms += interval / 1ms;
       change_report();
       recorder_.add_report(now_, 0s, connection_, "league/a", report_);
+      recorder_.write_due_records(now_);
     }
   }
 
@@ -28,7 +29,7 @@ class SessionRecorderTest : public testing::Test, public SessionSink {
 TEST_F(SessionRecorderTest, SteadyViewerCostsOneRecordPerIntervalAndATimeoutLosesNothing) {
   send_reports(5 * kSessionRecordInterval, 2s, [&] { report_.played_segments += 2; });
   EXPECT_EQ(records_.size(), 5);
-  recorder_.remove_connection(connection_.id, ConnectionEnd::kTimeout);
+  recorder_.remove_connection(now_, connection_.id, ConnectionEnd::kTimeout);
   EXPECT_EQ(records_.back().report, report_);
   EXPECT_EQ(records_.back().end, ConnectionEnd::kTimeout);
 }
@@ -36,6 +37,16 @@ TEST_F(SessionRecorderTest, SteadyViewerCostsOneRecordPerIntervalAndATimeoutLose
 TEST_F(SessionRecorderTest, SkipsAreWrittenEveryTenSeconds) {
   send_reports(60s, 2s, [&] { ++report_.skipped_segments; });
   EXPECT_EQ(records_.size(), 6);
+}
+
+TEST_F(SessionRecorderTest, HeldReportIsWrittenWhenReportsStopAndALaterEndIsNotItsOwn) {
+  send_reports(40s, 2s, [&] { report_.played_segments += 2; });
+  for (const TimePoint end_time = now_ + 8s; now_ <= end_time; now_ += 100ms) recorder_.write_due_records(now_);
+  ASSERT_EQ(records_.size(), 2);
+  EXPECT_EQ(records_.back().report, report_);
+  recorder_.write_due_records(now_ += 1min);
+  recorder_.remove_connection(now_, connection_.id, ConnectionEnd::kTimeout);
+  EXPECT_EQ(records_.size(), 2);
 }
 
 TEST_F(SessionRecorderTest, ViewerCannotFloodTheLog) {
