@@ -118,6 +118,14 @@ def test_seeder_unit_binds_port_443_and_renews_a_private_tls_key(deployment, pre
         assert copy_path.read_bytes() == path.read_bytes() and copy_path.stat().st_mode & stat.S_IROTH
 
 
+def test_watch_unit_reloads_its_token(deployment, prefix):
+    service = Service(deployment, prefix, "watch", {"seeders": allocate_address(), "http": allocate_address()})
+    service.process.wait_for_log("serving")
+    (service.config_directory / "viewer.token").write_text("no token")
+    service.reload_config({})
+    service.process.wait_for_log("keeping the previous token")
+
+
 def test_library_contains_no_server_code():
     library_path = BRAIDCAST.parent / "src/capi/libbraidcast.so"
     class_names = set(re.findall(r" [TtWw] braidcast::(\w+)::", run_checked("nm", "--demangle", library_path)))
