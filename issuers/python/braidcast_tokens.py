@@ -8,7 +8,7 @@ import re
 import secrets
 import struct
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable
 from typing import NamedTuple
 
 _KEY_PATTERN = re.compile(r"braidcast-issuer-v([123])\.([A-Za-z0-9_-]+)")
@@ -60,14 +60,15 @@ def _decode_key(key_text: str) -> tuple[int, bytes]:
     return issuer_id, body[:_KEY_LAYOUT.size] + body[id_end:]
 
 
-def _parse_prefixes(streams: Sequence[str]) -> list[str]:
+def _parse_prefixes(streams: Iterable[str]) -> list[str]:
     """Omits the prefixes that another one covers."""
-    if isinstance(streams, str) or not streams:
+    stream_names = list(streams)  # A generator can be read only once.
+    if isinstance(streams, str) or not stream_names:
         raise ValueError(f"streams is {streams!r}; expected a list with at least one name")
-    for name in streams:
+    for name in stream_names:
         if name != "*" and (len(name) > _MAX_NAME_SIZE or not _NAME_PATTERN.fullmatch(name)):
             raise ValueError(f'streams has the name {name!r}; expected "*" or a path such as league/match17')
-    names = dict.fromkeys("" if name == "*" else name for name in streams)
+    names = dict.fromkeys("" if name == "*" else name for name in stream_names)
     prefixes = [name for name in names if not any(prefix in names for prefix in _list_prefixes(name)[:-1])]
     if len(prefixes) > _MAX_SCOPE_COUNT:
         raise ValueError(f"streams has {len(prefixes)} prefixes; expected at most {_MAX_SCOPE_COUNT}")
@@ -92,7 +93,7 @@ class TokenIssuer:
             scopes = scopes[name_end + _SECRET_SIZE:]
 
     def issue_token(self, *, expires_in_s: int = 86400, max_viewers: int | None = None,
-                    streams: Sequence[str] | None = None) -> IssuedToken:
+                    streams: Iterable[str] | None = None) -> IssuedToken:
         """Returns a fan's token. The parameters are the options of "braidcast token". Raises ValueError."""
         _check_integer("expires_in_s", expires_in_s, _MAX_LIFETIME_S)
         if max_viewers is not None:

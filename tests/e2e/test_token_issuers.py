@@ -87,6 +87,14 @@ def test_module_refuses_bad_input_without_quoting_a_key(deployment, key_paths, l
         assert cause in re.search(r"^\w*Error: .*", result.stderr, re.MULTILINE)[0]
 
 
+def test_python_module_reads_streams_from_a_generator(key_paths):
+    key_text, options = key_paths["all"].read_text(), {"streams": ["league", "cup"]}
+    script = PYTHON_SCRIPT.replace("**options", "streams=(name for name in options['streams'])")
+    result = subprocess.run([sys.executable, "-Bc", script], input=json.dumps([key_text, options, "7", 1]), text=True,
+                            capture_output=True, check=True, cwd=REPOSITORY / "issuers" / "python")
+    assert result.stdout == run_module("python", key_text, options, "7", 1).stdout
+
+
 def test_node_module_refuses_a_lifetime_in_place_of_its_options(key_paths):
     result = subprocess.run(COMMANDS["node"], input=json.dumps([key_paths["all"].read_text(), 3600]), text=True,
                             capture_output=True, cwd=REPOSITORY / "issuers" / "node")
