@@ -80,11 +80,15 @@ std::string get_input_text() { return {input.begin(), input.end()}; }
   post_json(Json::object(), hls_feed->make_record(segment, {}));
 }
 
-// The input is a token. Posts the credential as a message, and needs no viewer.
+// The input is a JSON object with a `token` and the `stream` that the fan requests. Posts the credential, which is for
+// all streams of the token, as a message. It needs no viewer.
 [[clang::export_name("deriveCdnCredential")]] void post_cdn_credential(double expiry_unix_s) {
-  const Credential credential = parse_viewer_token(get_input_text()).credential;
-  post_json({{"message",
-              format_cdn_credential(derive_cdn_credential(credential, static_cast<std::uint64_t>(expiry_unix_s)))}});
+  const Json arguments = Json::parse(input);
+  ViewerToken token = parse_viewer_token(arguments.at("token").get<std::string>());
+  const auto stream_name = arguments.at("stream").get<std::string>();
+  if (token.credential.claims.covers_stream(stream_name)) token = select_stream(token, stream_name);
+  const CdnCredential credential = derive_cdn_credential(token.credential, static_cast<std::uint64_t>(expiry_unix_s));
+  post_json({{"message", format_cdn_credential(add_scope_proofs(credential, token))}});
 }
 
 // The input is a JSON object with a `token`, and possibly a `stream` that it must cover. Posts what the token claims,

@@ -22,7 +22,7 @@ export class CdnAccess {
   /** @type {WebAssembly.Module | null} */
   #module = null; // Until a CDN asks for credentials it gets none, since it might cache each fan's addresses apart.
   #clockOffsetS = 0;
-  #credential = { text: '', expiryTimeS: 0, lifetimeS: 0 };
+  #credential = { text: '', stream: '', expiryTimeS: 0, lifetimeS: 0 };
 
   /**
    * @param {string} playlistUrl
@@ -71,11 +71,14 @@ export class CdnAccess {
   authorizeUrl(url, lifetimeS = LIFETIME_S) {
     if (!this.#module) return url;
     const result = new URL(url, location.href);
-    if (result.origin !== new URL(this.#playlistUrl, location.href).origin) return url;
+    const root = new URL('.', new URL(this.#playlistUrl, location.href));
+    if (result.origin !== root.origin) return url;
+    const stream = result.pathname.slice(root.pathname.length).replace(/(^|\/)(hls\/\d+\.ts|[^/]*)$/, '');
     const timeS = Math.round(Date.now() / 1000 + this.#clockOffsetS);
-    if (lifetimeS !== this.#credential.lifetimeS || this.#credential.expiryTimeS - timeS < lifetimeS / 2) {
-      const expiryTimeS = timeS + lifetimeS;
-      this.#credential = { text: this.#deriveCredential(expiryTimeS), expiryTimeS, lifetimeS };
+    const isCurrent = lifetimeS === this.#credential.lifetimeS && this.#credential.expiryTimeS - timeS >= lifetimeS / 2;
+    if (!isCurrent || stream !== this.#credential.stream) {
+      const expiryTimeS = isCurrent ? this.#credential.expiryTimeS : timeS + lifetimeS;
+      this.#credential = { text: this.#deriveCredential(stream, expiryTimeS), stream, expiryTimeS, lifetimeS };
     }
     result.searchParams.set('credential', this.#credential.text);
     return result.href;
@@ -83,13 +86,14 @@ export class CdnAccess {
 
   /**
    * Returns an empty string for a damaged token.
+   * @param {string} stream The one whose secret it proves, for an origin that lacks the secrets of the token's scopes.
    * @param {number} expiryTimeS
    */
-  #deriveCredential(expiryTimeS) {
+  #deriveCredential(stream, expiryTimeS) {
     let text = '';
     const core = new ViewerCore(this.#module, { handleEvent: ({ message }) => (text = message) });
     try {
-      core.deriveCdnCredential(this.#token, expiryTimeS);
+      core.deriveCdnCredential(this.#token, stream, expiryTimeS);
     } catch (error) {
       console.debug(error);
     }

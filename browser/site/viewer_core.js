@@ -142,10 +142,11 @@ export class ViewerCore {
 
   /**
    * @param {string} token
+   * @param {string} stream
    * @param {number} expiryTimeS
    */
-  deriveCdnCredential(token, expiryTimeS) {
-    this.#writeInput(encoder.encode(token));
+  deriveCdnCredential(token, stream, expiryTimeS) {
+    this.#writeInput(encoder.encode(JSON.stringify({ token, stream })));
     this.#exports.deriveCdnCredential(expiryTimeS);
   }
 

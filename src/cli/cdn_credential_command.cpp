@@ -44,7 +44,7 @@ CommandRunner configure_cdn_credential_command(CLI::App& parser) {
     const std::int64_t unix_time_s = std::chrono::ceil<std::chrono::seconds>(read_unix_time()).count();
     const CdnCredential credential =
         derive_cdn_credential(token.credential, unix_time_s + options->lifetime_s, token.stream_name);
-    print_result(format_cdn_credential(credential) + '\n');
+    print_result(format_cdn_credential(add_scope_proofs(credential, token)) + '\n');
     return kExitSuccess;
   };
 }

@@ -162,20 +162,19 @@ ViewerConfig read_access(const AccessOptions& options) {
   }
   const ViewerToken token =
       options.needs_stream ? select_stream(link.token, options.stream_name.value_or("")) : link.token;
-  if (!options.websocket_urls.empty()) {
-    return {.token = token,
-            .has_sessions = true,
-            .websocket_urls = parse_websocket_urls(options.websocket_urls),
-            .transport = Transport::kWebSocket};
-  }
-  if (options.seeders.empty() && link.seeders.empty()) {
-    throw UserError("no seeder is given; expected --seeders or a braidcast:// link");
-  }
+  ViewerConfig config{.token = token};
   const std::vector<std::string>& addresses = options.seeders.empty() ? link.seeders : options.seeders;
-  return {
-      .token = token,
-      .bootstrap_seeders = resolve_endpoints(options.seeders.empty() ? "a seeder in the link" : "--seeders", addresses),
-      .bootstrap_addresses = addresses};
+  if (!options.websocket_urls.empty()) {
+    config.has_sessions = true;
+    config.websocket_urls = parse_websocket_urls(options.websocket_urls);
+    config.transport = Transport::kWebSocket;
+    if (!options.needs_udp_seeders || addresses.empty()) return config;
+  }
+  if (addresses.empty()) throw UserError("no seeder is given; expected --seeders or a braidcast:// link");
+  config.bootstrap_seeders =
+      resolve_endpoints(options.seeders.empty() ? "a seeder in the link" : "--seeders", addresses);
+  config.bootstrap_addresses = addresses;
+  return config;
 }
 
 void add_viewer_options(CLI::App& parser, ViewerOptions& options) {

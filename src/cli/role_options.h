@@ -52,6 +52,7 @@ struct AccessOptions {
   std::vector<std::string> seeders;
   std::optional<std::string> stream_name;
   std::vector<std::string> websocket_urls;  // Only for viewers.
+  bool needs_udp_seeders = false;           // With `websocket_urls`, read_access also resolves any other seeders.
   bool needs_stream =
       true;  // Otherwise the token of read_access selects no stream, and need not cover the default one.
 };

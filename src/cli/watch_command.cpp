@@ -54,6 +54,7 @@ int run_watch_command(WatchOptions options) {
   if (!prefixes.empty() && !options.lists_streams) check_outputs_for_streams(options);
   const bool is_origin_of_streams = !prefixes.empty() && !options.cdn_origin_address.empty();
   options.viewer.access.needs_stream = !options.lists_streams && !is_origin_of_streams;
+  options.viewer.access.needs_udp_seeders = !options.cdn_origin_address.empty();  // For /access.
   WatchConfig config{options.role, make_viewer_config(options.viewer), options.output_path};
   config.token_path = options.viewer.access.token_path;
   config.stream_prefixes = prefixes;

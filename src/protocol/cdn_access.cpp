@@ -7,6 +7,8 @@
 namespace braidcast {
 namespace {
 
+constexpr int kMaxScopeProofCount = kMaxScopeCount + 1;
+
 void write_token_claims(WireWriter& writer, const Claims& claims) {
   writer.write_claims(claims);
   writer.write_scope_hashes(claims.scopes);
@@ -29,7 +31,33 @@ CdnCredential read_credential(WireReader& reader) {
   return {read_token_claims(reader), reader.read_u64(), reader.read_array<sizeof CdnCredential::proof>()};
 }
 
+bool needs_scope_proofs(const Claims& claims) { return claims.is_issued && claims.issuer_id != kPublisherIssuerId; }
+
+ProvenCdnCredential::ScopeProof compute_scope_proof(const Secret& secret, const CdnCredential& credential) {
+  const Secret digest = derive_secret(secret, "cdn scope", credential.proof);
+  return WireReader(digest).read_array<sizeof(ProvenCdnCredential::ScopeProof)>();
+}
+
 }  // namespace
+
+bool ProvenCdnCredential::proves_stream(const ViewerToken& origin_token, std::string_view name) const {
+  if (!needs_scope_proofs(credential.claims)) return true;
+  return std::ranges::any_of(list_stream_secrets(origin_token, name), [&](const Secret& secret) {
+    const ScopeProof expected = compute_scope_proof(secret, credential);
+    return std::ranges::any_of(scope_proofs, [&](const ScopeProof& proof) {
+      return sodium_memcmp(proof.data(), expected.data(), expected.size()) == 0;
+    });
+  });
+}
+
+ProvenCdnCredential add_scope_proofs(const CdnCredential& credential, const ViewerToken& token) {
+  ProvenCdnCredential proven{credential};
+  if (!needs_scope_proofs(credential.claims)) return proven;
+  if (credential.claims.covers_stream(token.stream_name))
+    proven.scope_proofs.push_back(compute_scope_proof(token.content_secret, credential));
+  for (const Scope& scope : token.scopes) proven.scope_proofs.push_back(compute_scope_proof(scope.secret, credential));
+  return proven;
+}
 
 CdnCredential derive_cdn_credential(const Credential& credential, std::uint64_t expiry_unix_s,
                                     std::string_view stream_name) {
@@ -40,22 +68,29 @@ CdnCredential derive_cdn_credential(const Credential& credential, std::uint64_t 
   return {credential.claims, expiry_unix_s, derive_mac_key(credential.secret, "cdn credential", context)};
 }
 
-std::string format_cdn_credential(const CdnCredential& credential) {
+std::string format_cdn_credential(const ProvenCdnCredential& proven) {
   MessageBuffer buffer;
   WireWriter writer(buffer);
-  write_credential(writer, credential);
+  write_credential(writer, proven.credential);
+  if (needs_scope_proofs(proven.credential.claims)) {
+    write_count(writer, "scope proof count", proven.scope_proofs.size(), kMaxScopeProofCount);
+    for (const auto& proof : proven.scope_proofs) writer.write_bytes(proof);
+  }
   return format_hex(writer.get_written());
 }
 
-std::optional<CdnCredential> parse_cdn_credential(std::string_view text) {
+std::optional<ProvenCdnCredential> parse_cdn_credential(std::string_view text) {
   MessageBuffer buffer;
   std::size_t size = 0;
   if (text.empty() ||
       sodium_hex2bin(buffer.data(), buffer.size(), text.data(), text.size(), nullptr, &size, nullptr) != 0)
     return std::nullopt;
   WireReader reader(ByteView(buffer).first(size));
-  const CdnCredential credential = read_credential(reader);
-  return reader.is_complete() ? std::optional(credential) : std::nullopt;
+  ProvenCdnCredential proven{read_credential(reader)};
+  if (needs_scope_proofs(proven.credential.claims))
+    proven.scope_proofs.resize(reader.read_bounded(kMaxScopeProofCount));
+  for (auto& proof : proven.scope_proofs) proof = reader.read_array<sizeof proof>();
+  return reader.is_complete() ? std::optional(proven) : std::nullopt;
 }
 
 const char* format_access_result(AccessResult result) {

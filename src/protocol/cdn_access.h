@@ -14,12 +14,26 @@ struct CdnCredential {
   bool operator==(const CdnCredential&) const = default;
 };
 
+// What a fan sends to a CDN. An issuer key can authenticate claims with any scopes, because seeders do not know that
+// key's own. It has the secrets only of its own streams, so the fan also proves those to the origin.
+struct ProvenCdnCredential {
+  using ScopeProof = ByteArray<8>;
+
+  CdnCredential credential;
+  std::vector<ScopeProof> scope_proofs;  // Empty for a token of the publisher key.
+
+  // Whether it proves a secret of the stream `name` that `origin_token` has too, or needs no proof.
+  [[nodiscard]] bool proves_stream(const ViewerToken& origin_token, std::string_view name) const;
+};
+
 // With a `stream_name`, it is valid only for that stream. Otherwise it is for all streams of the token.
 CdnCredential derive_cdn_credential(const Credential& credential, std::uint64_t expiry_unix_s,
                                     std::string_view stream_name = {});
+// Proves the scopes of `token` and its selected stream. An origin whose token has narrower scopes needs the latter.
+ProvenCdnCredential add_scope_proofs(const CdnCredential& credential, const ViewerToken& token);
 // The text form is hex digits.
-std::string format_cdn_credential(const CdnCredential& credential);
-std::optional<CdnCredential> parse_cdn_credential(std::string_view text);
+std::string format_cdn_credential(const ProvenCdnCredential& proven);
+std::optional<ProvenCdnCredential> parse_cdn_credential(std::string_view text);
 
 enum class AccessResult : std::uint8_t {
   kGranted,

@@ -217,4 +217,18 @@ ViewerToken select_stream(ViewerToken token, std::string_view name) {
   return token;
 }
 
+std::vector<Secret> list_stream_secrets(const ViewerToken& token, std::string_view name) {
+  if (!token.credential.claims.covers_stream(name)) return {};
+  std::vector<Secret> secrets;
+  if (name.empty()) secrets.push_back(token.default_content_secret);
+  for (const Scope& scope : token.scopes) {
+    if (!has_stream_prefix(name, scope.prefix)) continue;
+    if (!name.empty()) secrets.push_back(derive_content_secret(scope, name));
+    for (const std::string_view prefix : list_stream_prefixes(name)) {
+      if (prefix.size() >= scope.prefix.size()) secrets.push_back(narrow_scope(scope, prefix).secret);
+    }
+  }
+  return secrets;
+}
+
 }  // namespace braidcast

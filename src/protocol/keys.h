@@ -154,6 +154,9 @@ ViewerToken issue_viewer_token(const IssuerKey& key, std::uint64_t token_id, std
 // Returns `token` for watching the stream `name`, which is empty for the default stream. Throws a UserError that lists
 // the token's scopes unless they cover it.
 ViewerToken select_stream(ViewerToken token, std::string_view name);
+// The secrets that decrypt the stream `name` and that `token` can derive: its content secret, and those of the scopes
+// that cover it. The result is empty unless `token` covers that stream.
+std::vector<Secret> list_stream_secrets(const ViewerToken& token, std::string_view name);
 
 // The text form is one URL-safe word with a kind, a format version and a checksum.
 std::string format_key(const PublisherKey& key);

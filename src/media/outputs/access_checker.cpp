@@ -14,17 +14,19 @@ AccessChecker::AccessChecker(const ViewerToken& token, const Secret& entropy, Se
 }
 
 void AccessChecker::set_token(const ViewerToken& token) {
-  claims_ = token.credential.claims;
+  token_ = token;
   key_ = derive_access_key(token.credential);
 }
 
 void AccessChecker::set_seeders(std::vector<Endpoint> seeders) {
+  std::erase_if(seeders, [](const Endpoint& seeder) { return seeder.is_reliable(); });
   if (!seeders.empty()) seeders_ = std::move(seeders);
 }
 
-std::uint64_t AccessChecker::begin_check(TimePoint now, const CdnCredential& credential, std::string stream_name) {
+std::uint64_t AccessChecker::begin_check(TimePoint now, const ProvenCdnCredential& proven, std::string stream_name) {
   for (; !checks_.empty() && checks_.front().deadline + kTimeout < now; ++first_check_id_) checks_.pop_front();
-  checks_.push_back({credential, std::move(stream_name), now + kTimeout, now});
+  const bool has_scope_proof = proven.proves_stream(token_, stream_name);
+  checks_.push_back({proven.credential, has_scope_proof, std::move(stream_name), now + kTimeout, now});
   return first_check_id_ + checks_.size() - 1;
 }
 
@@ -34,7 +36,7 @@ AccessChecker::Outcome AccessChecker::poll_check(TimePoint now, std::uint64_t ch
   check->outcome.is_final |= now >= check->deadline || seeders_.empty();
   if (!check->outcome.is_final && now >= check->query_time) {
     check->query_time = now + kQueryInterval;
-    const AccessQuery query{check_id, claims_, check->stream_name, check->credential};
+    const AccessQuery query{check_id, token_.credential.claims, check->stream_name, check->credential};
     MessageBuffer buffer;
     send_datagram_(seeders_[(check_id + check->query_count++) % seeders_.size()], encode_message(query, key_, buffer));
   }
@@ -49,6 +51,9 @@ void AccessChecker::receive_datagram(const Datagram& datagram) {
   const bool is_second_seeder = check->outcome.result && check->answer_source != datagram.source;
   check->outcome = {answer->result == AccessResult::kGranted || is_second_seeder || seeders_.size() == 1,
                     answer->result};
+  // The seeders' denial comes first, because it names the cause for an honest fan.
+  if (answer->result == AccessResult::kGranted && !check->has_scope_proof)
+    check->outcome.result = AccessResult::kInvalidCredential;
   if (std::exchange(check->answer_source, datagram.source) != datagram.source) check->query_time = kDistantPast;
 }
 

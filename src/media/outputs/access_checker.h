@@ -24,10 +24,12 @@ class AccessChecker {
   AccessChecker(const ViewerToken& token, const Secret& entropy, SendFunction send_datagram);
 
   void set_token(const ViewerToken& token);
-  // An empty list keeps the previous one, because a viewer has no senders between two streams.
+  // It ignores WebSocket destinations, since queries are UDP datagrams. An empty list keeps the previous one, because a
+  // viewer has no senders between two streams.
   void set_seeders(std::vector<Endpoint> seeders);
+  [[nodiscard]] bool has_seeders() const { return !seeders_.empty(); }
   // Returns the ID for poll_check.
-  std::uint64_t begin_check(TimePoint now, const CdnCredential& credential, std::string stream_name);
+  std::uint64_t begin_check(TimePoint now, const ProvenCdnCredential& proven, std::string stream_name);
   // Sends the queries that are due. Call it every few milliseconds until the outcome is final.
   Outcome poll_check(TimePoint now, std::uint64_t check_id);
   void receive_datagram(const Datagram& datagram);
@@ -35,6 +37,7 @@ class AccessChecker {
  private:
   struct Check {
     CdnCredential credential;
+    bool has_scope_proof = false;
     std::string stream_name;
     TimePoint deadline;
     TimePoint query_time;  // Of the next query.
@@ -45,7 +48,7 @@ class AccessChecker {
 
   Check* find_check(std::uint64_t check_id);
 
-  Claims claims_;  // Of the origin's token.
+  ViewerToken token_;  // The origin's.
   MessageKey key_;
   SendFunction send_datagram_;
   std::vector<Endpoint> seeders_;

@@ -43,8 +43,10 @@ HttpResponse AccessEndpoint::handle_request(const HttpRequest& request, std::str
   const std::lock_guard lock(mutex_);
   if (!has_operator_token_)
     return make_http_error(503, "--token-file has a fan's token; expected an operator's to check credentials");
-  const std::optional<CdnCredential> credential = parse_cdn_credential(request.get_parameter("credential"));
+  const std::optional<ProvenCdnCredential> credential = parse_cdn_credential(request.get_parameter("credential"));
   if (!credential) return make_access_response(AccessResult::kInvalidCredential);
+  if (!checker_.has_seeders())
+    return make_http_error(503, "credentials are checked over UDP; expected --seeders beside --websocket-urls");
   const std::uint64_t check_id = checker_.begin_check(read_clock(), *credential, std::move(stream_name));
   return {.poll_response = [this, check_id] { return poll_response(check_id); }};
 }

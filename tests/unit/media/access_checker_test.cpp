@@ -17,18 +17,24 @@ constexpr std::uint64_t kUnixTimeS = 1'800'000'000;
 // Three seeders answer at once.
 class AccessCheckerTest : public testing::Test {
  protected:
-  static CdnCredential make_credential(std::uint64_t token_expiry_s = 0, const std::vector<std::string>& prefixes = {},
-                                       const PublisherKey& key = kKey, std::uint64_t expiry_s = kUnixTimeS + 1) {
+  static ProvenCdnCredential prove_token(const ViewerToken& token, std::uint64_t expiry_s = kUnixTimeS + 1,
+                                         std::string_view stream_name = {}) {
+    const CdnCredential credential = derive_cdn_credential(token.credential, expiry_s, stream_name);
+    return parse_cdn_credential(format_cdn_credential(add_scope_proofs(credential, token))).value();
+  }
+  static ProvenCdnCredential make_credential(std::uint64_t token_expiry_s = 0,
+                                             const std::vector<std::string>& prefixes = {},
+                                             const PublisherKey& key = kKey, std::uint64_t expiry_s = kUnixTimeS + 1) {
     const ViewerToken token =
         issue_viewer_token(derive_issuer_key(key), /*token_id=*/7, token_expiry_s, /*viewer_limit=*/2, prefixes);
-    return parse_cdn_credential(format_cdn_credential(derive_cdn_credential(token.credential, expiry_s))).value();
+    return prove_token(token, expiry_s);
   }
 
   void revoke_token(std::uint64_t token_id) {
     ASSERT_TRUE(revocations_.add_revocation(sign_revocation(derive_issuer_key(kKey), {&token_id, 1})));
   }
 
-  std::optional<AccessResult> check_access(const CdnCredential& credential) {
+  std::optional<AccessResult> check_access(const ProvenCdnCredential& credential) {
     std::vector<std::pair<Endpoint, Bytes>> answers = replayed_answers_;
     AccessChecker checker(origin_token_, derive_secret({}, std::to_string(++process_count_)),
                           [&](const Endpoint& seeder, ByteView query) {
@@ -40,6 +46,7 @@ class AccessCheckerTest : public testing::Test {
                             last_answer_ = answers.emplace_back(seeder, Bytes(answer.begin(), answer.end()));
                           });
     checker.set_seeders({{.port = 1}, {.port = 2}, {.port = 3}});
+    checker.set_seeders({{.port = 4, .transport = Transport::kWebSocket}});  // The senders of a WebSocket origin.
     const std::uint64_t check_id = checker.begin_check({}, credential, origin_token_.stream_name);
     for (TimePoint now; now <= TimePoint{AccessChecker::kTimeout}; now += 5ms) {
       if (const auto outcome = checker.poll_check(now, check_id); outcome.is_final) return outcome.result;
@@ -78,16 +85,53 @@ TEST_F(AccessCheckerTest, GrantsOnlyTheStreamsOfTheToken) {
 
 TEST_F(AccessCheckerTest, CredentialForOneStreamOpensNoOther) {
   const ViewerToken token = issue_viewer_token(derive_issuer_key(kKey), 7, 0, 0, {"league"});
-  const CdnCredential credential = derive_cdn_credential(token.credential, kUnixTimeS + 1, "league/a");
+  const ProvenCdnCredential credential = prove_token(token, kUnixTimeS + 1, "league/a");
   origin_token_ = select_stream(origin_token_, "league/a");
   EXPECT_EQ(check_access(credential), kGranted);
   origin_token_ = select_stream(origin_token_, "league/b");
   EXPECT_EQ(check_access(credential), kInvalidCredential);
-  EXPECT_EQ(check_access(derive_cdn_credential(token.credential, kUnixTimeS + 1, "league")), kInvalidCredential);
+  EXPECT_EQ(check_access(prove_token(token, kUnixTimeS + 1, "league")), kInvalidCredential);
+}
+
+TEST_F(AccessCheckerTest, RefusesScopesThatTheIssuerKeyLacks) {
+  const ViewerToken operator_token = origin_token_;
+  for (const std::vector<std::string>& key_prefixes : {std::vector<std::string>{"cup"}, {"league/b"}, {}}) {
+    for (const std::string prefix : {"", "league", "league/a"}) {
+      IssuerKey key = derive_issuer_key(kKey, key_prefixes);
+      key.scopes = {{prefix, key.scopes.empty() ? key.content_secret : key.scopes.front().secret}};
+      const ViewerToken token = issue_viewer_token(key, 7, 0, 0, {prefix});
+      origin_token_ = select_stream(operator_token, "league/a");
+      EXPECT_EQ(check_access(prove_token(token)), kInvalidCredential) << prefix;
+      EXPECT_EQ(check_access(prove_token(select_stream(token, "league/a"))), kInvalidCredential) << prefix;
+      EXPECT_EQ(check_access({prove_token(token).credential}), kInvalidCredential) << prefix;
+    }
+  }
+}
+
+TEST_F(AccessCheckerTest, RefusesTheDefaultStreamToAnIssuerKeyThatDropsItsScopes) {
+  IssuerKey key = derive_issuer_key(kKey, {"cup"});
+  key.scopes.clear();
+  EXPECT_EQ(check_access(prove_token(issue_viewer_token(key, 7, 0))), kInvalidCredential);
+}
+
+TEST_F(AccessCheckerTest, GrantsAWiderTokenThatProvesTheStreamOfTheOrigin) {
+  const ViewerToken token = issue_viewer_token(derive_issuer_key(kKey), 7, 0, 0, {""});
+  origin_token_ = issue_viewer_token(kKey, 1, 0);
+  EXPECT_EQ(check_access(prove_token(token)), kGranted);
+  origin_token_ = select_stream(issue_viewer_token(kKey, 1, 0, {"league/a"}), "league/a");
+  EXPECT_EQ(check_access(prove_token(select_stream(token, "league/a"))), kGranted);
+}
+
+TEST_F(AccessCheckerTest, TokensOfThePublisherKeyNeedNoScopeProof) {
+  for (const ViewerToken& token :
+       {issue_viewer_token(kKey, 7, 0), issue_viewer_token(parse_issuer_key(format_key(kKey)), 7, 0)}) {
+    EXPECT_TRUE(prove_token(token).scope_proofs.empty());
+    EXPECT_EQ(check_access(prove_token(token)), kGranted);
+  }
 }
 
 TEST_F(AccessCheckerTest, RefusesACredentialWithAnyChangedDigit) {
-  const std::string text = format_cdn_credential(make_credential(kUnixTimeS + 1, {""}));
+  const std::string text = format_cdn_credential(make_credential(kUnixTimeS + 1));
   for (std::size_t index = 0; index < text.size(); ++index) {
     EXPECT_FALSE(parse_cdn_credential(text.substr(0, index)));
     const auto credential = parse_cdn_credential(std::string(text).replace(index, 1, text[index] == '2' ? "4" : "2"));
