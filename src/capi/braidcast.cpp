@@ -1,6 +1,7 @@
 #include <braidcast.h>
 
 #include <csignal>
+#include <deque>
 #include <thread>
 
 #include "capi/event_translator.h"
@@ -60,21 +61,17 @@ class EmbeddedViewer {
 
   void switch_stream(const char* stream_name) {
     post_request([this, name = copy_text(stream_name)](TimePoint now, Viewer& viewer) {
-      try {
-        if (!name) throw UserError("stream_name is NULL; expected a name, or an empty string for the default stream");
-        viewer.switch_stream(now, *name);
-        ++switch_count_;
-        queue_.push_switch_result({*name, viewer.get_token().content_secret});
-      } catch (const UserError& error) {
-        queue_.push_switch_result({.error = error.what()});
-      }
+      pending_switches_.push_back(name);
+      process_switches(now, viewer);
     });
   }
 
   void renew_token(const char* token) {
     post_request([this, text = copy_text(token).value_or("")](TimePoint now, Viewer& viewer) {
       try {
+        const bool had_pending_renewal = viewer.has_pending_renewal();
         viewer.renew_token(now, parse_stream_link(text).token);
+        if (had_pending_renewal) queue_.push_event(TokenRenewalEvent{"a later token has superseded this one"});
       } catch (const UserError& error) {
         queue_.push_event(TokenRenewalEvent{error.what()});
       }
@@ -118,6 +115,22 @@ class EmbeddedViewer {
     });
   }
 
+  // A switch to a stream outside the token waits for the result of a pending renewal, and later switches follow it.
+  void process_switches(TimePoint now, Viewer& viewer) {
+    for (; !pending_switches_.empty(); pending_switches_.pop_front()) {
+      const std::optional<std::string>& name = pending_switches_.front();
+      if (name && viewer.has_pending_renewal() && !viewer.get_token().credential.claims.covers_stream(*name)) return;
+      try {
+        if (!name) throw UserError("stream_name is NULL; expected a name, or an empty string for the default stream");
+        viewer.switch_stream(now, *name);
+        ++switch_count_;
+        queue_.push_switch_result({*name, viewer.get_token().content_secret});
+      } catch (const UserError& error) {
+        queue_.push_switch_result({.error = error.what()});
+      }
+    }
+  }
+
   void run_viewer(const std::string& link, const std::optional<std::string>& stream_name, int live_delay_ms) {
     // The application's handlers must run on its own threads.
     sigset_t signals;
@@ -126,6 +139,8 @@ class EmbeddedViewer {
 
     const auto handle_event = [this](const Event& event) {
       queue_.push_event(event);
+      if (std::holds_alternative<TokenRenewalEvent>(event))
+        post_request(std::bind_front(&EmbeddedViewer::process_switches, this));
       if (std::holds_alternative<FinishedEvent>(event)) loop_.request_stop();
     };
     try {
@@ -156,7 +171,8 @@ class EmbeddedViewer {
   std::stop_source stop_source_;
   Secret content_secret_{};  // Set before the first event is queued, and then the reading thread's.
   EventLoop loop_;
-  std::optional<HostedViewer> viewer_;  // The viewer thread's, and set while `loop_` runs.
+  std::optional<HostedViewer> viewer_;                       // The viewer thread's, and set while `loop_` runs.
+  std::deque<std::optional<std::string>> pending_switches_;  // The viewer thread's.
   std::jthread thread_;
 };
 

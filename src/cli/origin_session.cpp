@@ -53,13 +53,15 @@ void OriginSession::handle_list_event(const Event& event) {
     process_.get_loop().post_task([this, entries = list->streams] { add_streams(entries); });
   } else if (const auto* renewal = std::get_if<TokenRenewalEvent>(&event)) {
     log_token_renewal(*renewal);
-    if (renewal->error.empty()) process_.get_loop().post_task([this] { distribute_token(); });
+    if (renewal->error.empty()) process_.get_loop().post_task([this] { apply_token(); });
   } else {
     process_.handle_common_event(event);
   }
 }
 
 void OriginSession::add_streams(const std::vector<StreamListEntry>& entries) {
+  // A viewer that started now would miss the renewal. Another list follows that.
+  if (lister_->get_node().has_pending_renewal()) return;
   const ViewerToken& token = lister_->get_node().get_token();
   for (auto& [name, stream] : streams_) stream.is_live = false;
   for (const StreamListEntry& entry : entries) {
@@ -111,27 +113,32 @@ void OriginSession::handle_stream_event(const std::string& name, Stream& stream,
     log_info("{}: ended", format_stream_name(name));
   } else if (const auto* log = std::get_if<LogEvent>(&event)) {
     process_.handle_common_event(LogEvent{log->level, format_stream_name(name) + ": " + log->message});
+  } else if (const auto* renewal = std::get_if<TokenRenewalEvent>(&event)) {
+    if (!renewal->error.empty())
+      log_warning("{}: keeping the previous token: {}", format_stream_name(name), renewal->error);
   } else if (const auto* finished = std::get_if<FinishedEvent>(&event)) {
     if (!finished->error.empty()) log_warning("{}: {}", format_stream_name(name), finished->error);
     stream.is_finished = true;
   }
 }
 
+// Each viewer asks the seeders itself, so that none ends on a refusal of its previous token meanwhile.
 void OriginSession::renew_token(const ViewerToken& token) {
   lister_->call_node([&](TimePoint now) { lister_->get_node().renew_token(now, token); });
+  for (const auto& [name, stream] : streams_) {
+    HostedNode<Viewer>& viewer = *stream.viewer;
+    if (token.credential.claims.covers_stream(name))
+      viewer.call_node([&](TimePoint now) { viewer.get_node().renew_token(now, token); });
+  }
 }
 
-void OriginSession::distribute_token() {
+void OriginSession::apply_token() {
   const ViewerToken& token = lister_->get_node().get_token();
   origin_.set_token(token);
   for (const auto& [name, stream] : streams_) {
-    HostedNode<Viewer>& viewer = *stream.viewer;
-    try {
-      viewer.call_node([&](TimePoint now) { viewer.get_node().renew_token(now, token); });
-    } catch (const UserError& error) {
-      log_warning("{}: {}", format_stream_name(name), error.what());
-      viewer.begin_shutdown();
-    }
+    if (token.credential.claims.covers_stream(name)) continue;
+    log_warning("{}: the token does not cover that stream", format_stream_name(name));
+    stream.viewer->begin_shutdown();
   }
 }
 

@@ -33,8 +33,8 @@ class OriginSession {
   void add_streams(const std::vector<StreamListEntry>& entries);
   void handle_stream_event(const std::string& name, Stream& stream, const Event& event);
   void renew_token(const ViewerToken& token);
-  // Passes the token that the seeders have accepted from `lister_` to all others.
-  void distribute_token();
+  // For the token that the seeders have accepted from `lister_`.
+  void apply_token();
   void update_streams();
   [[nodiscard]] bool is_isolated() const;
   void begin_shutdown();

@@ -69,7 +69,9 @@ int revoke_tokens(const RevokeOptions& options) {
              is_withdrawal ? fmt::format("the issuer keys with ID {} and all their tokens", options.issuer_id)
                            : fmt::format("{} ID{}", config.token_ids.size(), config.token_ids.size() == 1 ? "" : "s"),
              kMinRevocationCopyCount);
-    if (key.certificate.scopes.count > 0) {
+    if (key.scopes.empty()) {
+      log_info("the revocations apply only to the default stream, because --key is of a version before 0.4.0");
+    } else if (key.certificate.scopes.count > 0) {
       std::vector<std::string> prefixes;
       std::ranges::transform(key.scopes, std::back_inserter(prefixes), &Scope::prefix);
       log_info("the revocations apply only to the streams of --key, which are those under {}",

@@ -22,6 +22,8 @@ Handshaker::Handshaker(const Credential& credential, const Secret& entropy, Node
       output_(output) {}
 
 void Handshaker::set_credential(const Credential& credential) {
+  // A late Refusal of the previous token must not count against this one.
+  if (credential.claims != claims_) nonce_key_ = derive_mac_key(credential.secret, "hello nonce", nonce_key_);
   claims_ = credential.claims;
   handshake_key_ = derive_handshake_key(credential);
 }

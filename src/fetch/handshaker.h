@@ -53,11 +53,13 @@ class Handshaker {
     session_start_time_ = now;
     start_time_ = std::min(start_time_, now);
   }
+  // For a viewer that has moved to another token, whose latest viewer it now is. Its first session may still follow.
+  void restart_viewer_age(TimePoint now) { start_time_ = start_time_ == kNever ? kNever : now; }
   // From now on, the viewer waits for capacity whenever it is not playing.
   void record_waiting() { has_waited_ = true; }
   // Seeders shed the viewers with the lowest age first.
   [[nodiscard]] Duration get_session_age(TimePoint now) const { return now - std::min(now, session_start_time_); }
-  // Since the first session. A token's limit keeps the viewers with the lowest.
+  // Since the first session with this token. A token's limit keeps the viewers with the lowest.
   [[nodiscard]] Duration get_viewer_age(TimePoint now) const { return now - std::min(now, start_time_); }
 
  private:

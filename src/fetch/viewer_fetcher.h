@@ -66,6 +66,7 @@ class ViewerFetcher final : public Fetcher {
     start_session(now);
     get_handshaker().record_waiting();
   }
+  void restart_viewer_age(TimePoint now) { get_handshaker().restart_viewer_age(now); }
 
  private:
   void update_senders() override;

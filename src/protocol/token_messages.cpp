@@ -70,6 +70,7 @@ std::uint64_t Revocation::compute_hash() const {
 
 Revocation sign_revocation(const IssuerKey& key, std::span<const std::uint64_t> token_ids) {
   Revocation revocation{key.certificate, {token_ids.begin(), token_ids.end()}};
+  if (key.scopes.empty()) revocation.token_ids.insert(revocation.token_ids.begin(), Revocation::kDefaultStreamMarker);
   MessageBuffer buffer;
   revocation.signature = Signer(key.signer_seed).sign_message(encode_statement(revocation, buffer));
   return revocation;

@@ -9,12 +9,22 @@ namespace braidcast {
 struct Revocation {
   static constexpr int kMaxTokenCount = 128;        // This many fit one datagram.
   static constexpr int kMaxScopedTokenCount = 120;  // The same with a certificate that has scopes or an ID.
+  // As the first of `token_ids`, it limits the others to the default stream. A key without scopes has the certificate
+  // of one for all streams, so its revocations say so in a form that servers of 0.4.0 also verify, save and pass on.
+  static constexpr std::uint64_t kDefaultStreamMarker = 0xFFFF'FFFF'FFFF'FFFE;
 
   IssuerCertificate certificate;
   std::vector<std::uint64_t> token_ids;
   Signature signature{};
 
   [[nodiscard]] bool is_withdrawal() const { return certificate.issuer_id == kWithdrawalIssuerId; }
+  [[nodiscard]] bool is_for_default_stream() const {
+    return certificate.scopes.count == 0 && !token_ids.empty() && token_ids.front() == kDefaultStreamMarker;
+  }
+  // Without that marker.
+  [[nodiscard]] std::span<const std::uint64_t> get_revoked_ids() const {
+    return std::span(token_ids).subspan(is_for_default_stream() ? 1 : 0);
+  }
   // Equal for equal `token_ids` and scopes.
   [[nodiscard]] std::uint64_t compute_hash() const;
   bool operator==(const Revocation&) const = default;
@@ -23,6 +33,11 @@ struct Revocation {
 inline int get_max_token_count(const IssuerCertificate& certificate) {
   return certificate.scopes.count > 0 || certificate.issuer_id != 0 ? Revocation::kMaxScopedTokenCount
                                                                     : Revocation::kMaxTokenCount;
+}
+
+// The most `token_ids` that sign_revocation takes.
+inline int get_max_token_count(const IssuerKey& key) {
+  return get_max_token_count(key.certificate) - (key.scopes.empty() ? 1 : 0);
 }
 
 Revocation sign_revocation(const IssuerKey& key, std::span<const std::uint64_t> token_ids);

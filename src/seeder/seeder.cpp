@@ -46,7 +46,7 @@ SeederStatistics Seeder::get_statistics() const {
   statistics.streams = std::move(streams);
   statistics.is_draining = drain_end_time_ != kNever;
   statistics.key_fingerprint = compute_key_fingerprint(config_.key.publisher_public_key);
-  statistics.revoked_token_count = server_.get_host_state().denials.revoked_token_count;
+  statistics.revoked_token_count = revocations_.get_log().get_token_count();
   statistics.server = sum_statistics_();
   for (const auto& [number, stream] : catalog_exchange_.get_catalog().get_streams()) {
     if (stream.admission.is_refused()) statistics.refused_streams.push_back(stream.certificate.name);
@@ -242,7 +242,7 @@ void Seeder::publish_host_state(TimePoint now) {
   const HostState state{.is_draining = drain_end_time_ != kNever,
                         .uplink_fraction = prober_.get_rate_fraction(),
                         .may_drop_packets = prober_.has_recent_loss(now),
-                        .denials = {log.get_token_ids(), log.get_token_count(), viewer_counter_.get_excess_viewers()},
+                        .denials = {log.get_token_ids(), log.get_summary().count, viewer_counter_.get_excess_viewers()},
                         .site = config_.site,
                         .pool_tag = config_.pool_tag,
                         .neighbors = neighbors_,

@@ -14,13 +14,15 @@ void Seeder::receive_survey_query(TimePoint now, const Datagram& datagram) {
   const auto query = decode_control_message<SurveyQuery>(datagram.payload);
   if (!query || query->claims.is_issued || !server_.get_output().can_queue_handshake_reply()) return;
   const MessageKey key = derive_access_key(derive_credential(config_.key, query->claims));
-  const auto is_valid_for_stream = [&](std::string_view name) {
-    const auto unix_time_s = static_cast<std::uint64_t>((now.time_since_epoch() + server_.get_unix_time_offset()) / 1s);
-    return check_claims(query->claims, name, revocations_.get_log(), unix_time_s) == AccessResult::kGranted;
-  };
-  if (!verify_mac(datagram.payload, key) || !is_valid_for_stream("")) return;
+  if (!verify_mac(datagram.payload, key) ||
+      has_expired(query->claims, now.time_since_epoch() + server_.get_unix_time_offset()))
+    return;
 
   SeederStatistics statistics = get_statistics();
+  std::vector<std::string_view> names(statistics.streams.size());
+  std::ranges::transform(statistics.streams, names.begin(), &ReplicaStatistics::stream_name);
+  const Denials denials{revocations_.get_log().get_token_ids()};
+  if (denials.find_host_reason(query->claims, names)) return;
   const ServerStatistics& server = statistics.server;
   SurveyAnswer answer{
       .nonce = query->nonce,
@@ -39,8 +41,7 @@ void Seeder::receive_survey_query(TimePoint now, const Datagram& datagram) {
   std::ranges::sort(statistics.streams, {}, &ReplicaStatistics::stream);
   for (const ReplicaStatistics& stream : statistics.streams) {
     const std::string& name = stream.stream_name;
-    if (stream.stream < query->first_stream || !query->claims.covers_stream(name) || !is_valid_for_stream(name))
-      continue;
+    if (stream.stream < query->first_stream || !denials.permits_stream(query->claims, name)) continue;
     answer.streams.push_back({{name, stream.is_live && !stream.has_stopped(), stream.media_rate},
                               static_cast<std::uint64_t>(std::llround(100 * stream.viewer_count))});
   }

@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include "serve/denials.h"
+
 namespace braidcast {
 namespace {
 
@@ -10,40 +12,43 @@ bool has_proof(const CdnCredential& credential, const Credential& token_credenti
   return sodium_memcmp(credential.proof.data(), expected.proof.data(), expected.proof.size()) == 0;
 }
 
+// Returns kGranted unless the token has expired, or is revoked for `stream_name`. No viewer limit applies at a CDN.
+AccessResult check_claims(const Claims& claims, std::string_view stream_name, const RevocationLog& revocations,
+                          Duration unix_time) {
+  if (Denials{revocations.get_token_ids()}.find_reason(claims, stream_name)) return AccessResult::kRevokedToken;
+  return has_expired(claims, unix_time) ? AccessResult::kExpiredToken : AccessResult::kGranted;
+}
+
 AccessResult check_credential(const AccessQuery& query, const SeederKey& key, const RevocationLog& revocations,
-                              std::uint64_t unix_time_s) {
+                              Duration unix_time) {
   const auto& [claims, expiry_unix_s, proof] = query.credential;
   const Credential token_credential = derive_credential(key, claims);
   if (!has_proof(query.credential, token_credential, "") &&
       !has_proof(query.credential, token_credential, query.stream_name))
     return AccessResult::kInvalidCredential;
   if (!claims.covers_stream(query.stream_name)) return AccessResult::kStreamNotInToken;
-  const AccessResult result = check_claims(claims, query.stream_name, revocations, unix_time_s);
+  const AccessResult result = check_claims(claims, query.stream_name, revocations, unix_time);
+  const auto unix_time_s = static_cast<std::uint64_t>(unix_time / 1s);
   return result == AccessResult::kGranted && expiry_unix_s <= unix_time_s ? AccessResult::kExpiredCredential : result;
 }
 
 }  // namespace
 
-AccessResult check_claims(const Claims& claims, std::string_view stream_name, const RevocationLog& revocations,
-                          std::uint64_t unix_time_s) {
-  const auto revoked_ids = revocations.get_token_ids();
-  if (revoked_ids && revoked_ids->has_token(claims, stream_name)) return AccessResult::kRevokedToken;
-  const bool has_expired = claims.expiry_unix_s != 0 && claims.expiry_unix_s <= unix_time_s;
-  return has_expired ? AccessResult::kExpiredToken : AccessResult::kGranted;
+bool has_expired(const Claims& claims, Duration unix_time) {
+  return claims.expiry_unix_s != 0 && claims.expiry_unix_s <= static_cast<std::uint64_t>(unix_time / 1s);
 }
 
 ByteView answer_access_query(ByteView payload, const SeederKey& key, const RevocationLog& revocations,
                              Duration unix_time, MessageBuffer& buffer) {
   const std::optional<AccessQuery> query = decode_control_message<AccessQuery>(payload);
   if (!query || query->origin_claims.is_issued) return {};
-  const auto unix_time_s = static_cast<std::uint64_t>(unix_time / 1s);
   const MessageKey message_key = derive_access_key(derive_credential(key, query->origin_claims));
   if (!verify_mac(payload, message_key) ||
-      check_claims(query->origin_claims, query->stream_name, revocations, unix_time_s) != AccessResult::kGranted) {
+      check_claims(query->origin_claims, query->stream_name, revocations, unix_time) != AccessResult::kGranted) {
     return {};
   }
-  return encode_message(AccessAnswer{query->nonce, check_credential(*query, key, revocations, unix_time_s)},
-                        message_key, buffer);
+  return encode_message(AccessAnswer{query->nonce, check_credential(*query, key, revocations, unix_time)}, message_key,
+                        buffer);
 }
 
 }  // namespace braidcast

@@ -5,9 +5,7 @@
 
 namespace braidcast {
 
-// Returns kGranted unless the token has expired, or is revoked for `stream_name`.
-AccessResult check_claims(const Claims& claims, std::string_view stream_name, const RevocationLog& revocations,
-                          std::uint64_t unix_time_s);
+[[nodiscard]] bool has_expired(const Claims& claims, Duration unix_time);
 
 // Returns a seeder's AccessAnswer in `buffer`, or nothing unless `payload` is an AccessQuery of a valid operator's
 // token.

@@ -7,10 +7,10 @@ namespace {
 
 constexpr int kTopLevelShift = HashRange::kHashBitCount - HashRange::kLevelBitCount;
 
-// Without scopes, the hash of the empty prefix.
-std::span<const StreamNumber> list_scopes(const Revocation& revocation) {
-  const ScopeHashes& scopes = revocation.certificate.scopes;
-  return scopes.count > 0 ? scopes.get_hashes() : std::span(&kDefaultStream, 1);
+std::vector<RevocationScope> list_scopes(const Revocation& revocation) {
+  const std::span<const StreamNumber> hashes = revocation.certificate.scopes.get_hashes();
+  if (!hashes.empty()) return {hashes.begin(), hashes.end()};
+  return {revocation.is_for_default_stream() ? kDefaultStreamScope : kAllStreamsScope};
 }
 
 }  // namespace
@@ -58,8 +58,8 @@ bool RevocationLog::has_token_ids(const Revocation& revocation) const {
     return std::ranges::all_of(revocation.token_ids, [&](std::uint64_t id) {
       return id <= kMaxIssuerId && is_withdrawn(static_cast<IssuerId>(id));
     });
-  return token_ids_ && std::ranges::all_of(list_scopes(revocation), [&](StreamNumber scope) {
-           return std::ranges::all_of(revocation.token_ids,
+  return token_ids_ && std::ranges::all_of(list_scopes(revocation), [&](RevocationScope scope) {
+           return std::ranges::all_of(revocation.get_revoked_ids(),
                                       [&](std::uint64_t id) { return token_ids_->has_token_id_in_scope(id, scope); });
          });
 }
@@ -75,8 +75,8 @@ void RevocationLog::insert_revocation(const RevocationPointer& revocation) {
       token_count_ += id <= kMaxIssuerId && token_ids_->withdraw_issuer(static_cast<IssuerId>(id)) ? 1 : 0;
     return;
   }
-  for (const StreamNumber scope : list_scopes(*revocation)) {
-    for (const std::uint64_t token_id : revocation->token_ids)
+  for (const RevocationScope scope : list_scopes(*revocation)) {
+    for (const std::uint64_t token_id : revocation->get_revoked_ids())
       token_count_ += token_ids_->add_token_id(token_id, scope) ? 1 : 0;
   }
 }

@@ -53,6 +53,7 @@ class RevocationLog {
   }
   // Null while it is empty.
   [[nodiscard]] std::shared_ptr<const TokenIdSet> get_token_ids() const { return token_ids_; }
+  // Of distinct token IDs and withdrawn issuer IDs.
   [[nodiscard]] std::size_t get_token_count() const { return token_count_; }
 
  private:

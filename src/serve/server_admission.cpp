@@ -57,6 +57,15 @@ bool is_below_stream_rate(DataRate rate, const SegmentWindow& window) {
   return commit != nullptr && rate * commit->duration < DataSize{commit->media_size};
 }
 
+// For a list, or a stream that the seeder does not carry. A renewal has the name of its stream as its cursor.
+std::optional<Refusal::Reason> find_query_denial(const Denials& denials, const StreamTable& streams,
+                                                 StreamNumber stream, const Hello& hello) {
+  const std::string cursor = hello.stream_list_cursor.value_or("");
+  return stream != kDefaultStream && stream == compute_stream_number(cursor)
+             ? denials.find_reason(hello.claims, cursor)
+             : denials.find_host_reason(hello.claims, streams.list_names());
+}
+
 }  // namespace
 
 void Server::record_thread_times(TimePoint now, const ThreadTimes& times) {
@@ -108,9 +117,14 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   MessageBuffer buffer;
   const SeederKey* stream_key = find_stream_key(datagram);
   auto result = authenticator_.verify_hello(now, datagram, *hello, stream_key);
-  const auto denial = find_denial(datagram, hello->claims);
-  if (denial && std::holds_alternative<MessageKey>(result)) result = *denial;
   const auto* reason = std::get_if<Refusal::Reason>(&result);
+  // Only an authentic token gets kUnknownStream, and a revoked one must not wait for that stream.
+  if (reason == nullptr || *reason == Refusal::Reason::kUnknownStream) {
+    const auto denial = hello->stream_list_cursor || stream_key == nullptr
+                            ? find_query_denial(host_state_.denials, streams_, stream, *hello)
+                            : find_denial(datagram, hello->claims);
+    if (denial) reason = &result.emplace<Refusal::Reason>(*denial);
+  }
   if (reason == nullptr && hello->claims.is_in_session)
     authenticate_session(now, datagram.source, {hello->claims.token_id});
   // Another seeder may know better, so the client must not take this one's ignorance for the pool's answer.
@@ -165,7 +179,9 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
 
 void Server::send_stream_list(TimePoint now, const Datagram& datagram, const Hello& hello, const MessageKey& key) {
   const std::string& cursor = hello.stream_list_cursor.value();
-  StreamList list{.nonce = hello.nonce, .cursor = cursor, .streams = streams_.list_streams(hello.claims, cursor)};
+  StreamList list{.nonce = hello.nonce,
+                  .cursor = cursor,
+                  .streams = streams_.list_streams(hello.claims, host_state_.denials, cursor)};
   truncate_stream_list(list, datagram.payload.size());
   cpu_.add_setup_work(kWelcomeCost);
   MessageBuffer buffer;

@@ -61,13 +61,20 @@ class StreamTable {
   [[nodiscard]] bool has_accepting_stream() const {
     return std::ranges::any_of(slots_, [](const auto& each) { return each.content && each.content->is_accepting; });
   }
-  // Those that `claims` cover, ordered by name, from `first_name` on.
-  [[nodiscard]] std::vector<StreamListEntry> list_streams(const Claims& claims, std::string_view first_name) const {
+  [[nodiscard]] std::vector<std::string_view> list_names() const {
+    std::vector<std::string_view> names;
+    names.reserve(indexes_.size());
+    for (const auto& [stream, index] : indexes_) names.push_back(slots_[index].content->get_stream_name());
+    return names;
+  }
+  // Those that `denials` permit to `claims`, ordered by name, from `first_name` on.
+  [[nodiscard]] std::vector<StreamListEntry> list_streams(const Claims& claims, const Denials& denials,
+                                                          std::string_view first_name) const {
     std::vector<StreamListEntry> entries;
     for (const ServedStream& slot : slots_) {
       if (!slot.content) continue;
       const std::string_view name = slot.content->key ? slot.content->key->get_stream_name() : "";
-      if (name >= first_name && claims.covers_stream(name))
+      if (name >= first_name && denials.permits_stream(claims, name))
         entries.push_back(
             {std::string(name), slot.content->live_rate.has_value(), slot.content->live_rate.value_or(DataRate{})});
     }

@@ -8,12 +8,14 @@ namespace braidcast {
 // Asks seeders in turn for the streams of one token, until it has all pages or they refuse that token.
 class StreamQuery {
  public:
-  // `entropy` must be fresh, so that no other Handshaker accepts the replies.
-  StreamQuery(const Credential& credential, const Secret& entropy, std::size_t bootstrap_count, NodeOutput& output,
-              AddressFormatter format_address = format_endpoint)
+  // `entropy` must be fresh, so that no other Handshaker accepts the replies. Unless `first_name` is empty, the list
+  // begins there, `credential` names that stream, and seeders refuse a token that is revoked for it.
+  StreamQuery(const Credential& credential, std::string first_name, const Secret& entropy, std::size_t bootstrap_count,
+              NodeOutput& output, AddressFormatter format_address = format_endpoint)
       : claims_(credential.claims),
         handshaker_(credential, entropy, output),
-        refusals_(credential.claims, bootstrap_count, std::move(format_address)) {}
+        refusals_(credential.claims, bootstrap_count, std::move(format_address)),
+        cursor_(std::move(first_name)) {}
 
   // Handles StreamList and Refusal.
   void receive_datagram(TimePoint now, const Datagram& datagram);

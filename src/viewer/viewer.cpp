@@ -30,6 +30,11 @@ Credential make_credential(const ViewerConfig& config, const ViewerToken& token)
   return credential;
 }
 
+// A prefix of all streams of `token`. Seeders have only its hash, and cannot relate that to a wider revocation.
+std::string get_common_prefix(const ViewerToken& token) {
+  return token.scopes.size() == 1 ? token.scopes.front().prefix : "";
+}
+
 }  // namespace
 
 std::uint32_t Viewer::get_id() const { return select_viewer_id(config_); }
@@ -64,8 +69,7 @@ std::unique_ptr<Playout> Viewer::make_playout() {
 
 void Viewer::switch_stream(TimePoint now, std::string_view name) {
   if (!name.empty()) validate_stream_name("the stream name", name);
-  const bool needs_next_token = renewal_query_ && !config_.token.credential.claims.covers_stream(name);
-  ViewerToken token = select_stream(needs_next_token ? next_token_ : config_.token, name);
+  ViewerToken token = select_stream(config_.token, name);
   if (is_finished_) return;
   playout_->report_played_segment();
   offer_reporter_.finish_session(now, fetcher_.get_paths());
@@ -83,42 +87,54 @@ void Viewer::switch_stream(TimePoint now, std::string_view name) {
   newest_commit_ = {};
   has_stream_started_ = false;
   warning_time_ = kNever;
+  if (renewal_query_) start_renewal_query();
 }
 
 void Viewer::renew_token(TimePoint now, const ViewerToken& token) {
   if (token.publisher_public_key != config_.token.publisher_public_key)
     throw UserError("the new token was issued with other keys than the present one");
   next_token_ = is_idle_ ? token : select_stream(token, config_.token.stream_name);
-  renewal_query_ = make_query(token);
+  list_query_ = nullptr;
+  start_renewal_query();
   process_queries(now);
+}
+
+// The token may be revoked for only some of its streams.
+void Viewer::start_renewal_query() {
+  renewal_query_ = make_query(next_token_, is_idle_ ? get_common_prefix(next_token_) : config_.token.stream_name);
 }
 
 void Viewer::request_stream_list(TimePoint now) {
-  if (!list_query_) list_query_ = make_query(renewal_query_ ? next_token_ : config_.token);
+  needs_stream_list_ = true;
   process_queries(now);
 }
 
-std::unique_ptr<StreamQuery> Viewer::make_query(const ViewerToken& token) {
+std::unique_ptr<StreamQuery> Viewer::make_query(const ViewerToken& token, const std::string& stream_name) {
   query_entropy_ = derive_secret(query_entropy_, "stream query");
   Credential credential = make_credential(config_, token);
-  credential.stream = kDefaultStream;
-  return std::make_unique<StreamQuery>(credential, query_entropy_, refusals_.get_bootstrap_count(), output_,
-                                       std::bind_front(&Viewer::format_address, this));
+  credential.stream = compute_stream_number(stream_name);
+  return std::make_unique<StreamQuery>(credential, stream_name, query_entropy_, refusals_.get_bootstrap_count(),
+                                       output_, std::bind_front(&Viewer::format_address, this));
 }
 
 void Viewer::process_queries(TimePoint now) {
-  if (is_finished_ || (!list_query_ && !renewal_query_)) return;
+  if (is_finished_ || (!needs_stream_list_ && !renewal_query_)) return;
   std::vector<Endpoint> seeders;
   for (const Path* path : fetcher_.get_state().senders) seeders.push_back(path->get_endpoint());
   for (const Candidate& candidate : selector_.get_pool().get_candidates()) {
     if (candidate.is_bootstrap || candidate.answer_time != kDistantPast) seeders.push_back(candidate.get_endpoint());
   }
-  for (StreamQuery* query : {renewal_query_.get(), list_query_.get()}) {
-    if (query != nullptr) query->process_timeouts(now, seeders);
-  }
-  if (renewal_query_ && renewal_query_->is_finished())
+  if (renewal_query_) {
+    renewal_query_->process_timeouts(now, seeders);
+    if (!renewal_query_->is_finished()) return;
     finish_renewal(now, std::exchange(renewal_query_, nullptr)->get_result().error);
-  if (list_query_ && list_query_->is_finished()) output_.emit_event(std::exchange(list_query_, nullptr)->get_result());
+  }
+  if (!needs_stream_list_) return;
+  if (!list_query_) list_query_ = make_query(config_.token, get_common_prefix(config_.token));
+  list_query_->process_timeouts(now, seeders);
+  if (!list_query_->is_finished()) return;
+  needs_stream_list_ = false;
+  output_.emit_event(std::exchange(list_query_, nullptr)->get_result());
 }
 
 void Viewer::finish_renewal(TimePoint now, std::string error) {
@@ -126,6 +142,8 @@ void Viewer::finish_renewal(TimePoint now, std::string error) {
   if (error.empty() && !is_idle_ && !next_token_.credential.claims.covers_stream(name))
     error = "the new token does not cover the stream to which the viewer has switched";
   if (error.empty()) {
+    if (next_token_.credential.claims.token_id != config_.token.credential.claims.token_id)
+      fetcher_.restart_viewer_age(now);
     config_.token = is_idle_ ? next_token_ : select_stream(next_token_, name);
     fetcher_.renew_token(now, make_credential(config_, config_.token));
     fetcher_.get_quality_meter().begin_period();
@@ -232,7 +250,8 @@ void Viewer::request_certificate(TimePoint now) {
 
 void Viewer::check_contact(TimePoint now) {
   const TimePoint contact_time = selector_.get_contact_time();
-  if (const auto error = refusals_.find_final_refusal(now, contact_time, selector_.get_candidate_count())) {
+  const auto error = refusals_.find_final_refusal(now, contact_time, selector_.get_candidate_count());
+  if (error && !renewal_query_) {
     fetcher_.get_quality_meter().record_final_refusal(refusals_.get_final_reason());
     return finish_viewer(now, *error);
   }
@@ -295,6 +314,8 @@ void Viewer::handle_refusal(TimePoint now, const Endpoint& source, const Refusal
     epoch_reporter_->request_final_commit(now, source);
   }
   refusals_.add_refusal(now, source, refusal);
+  // After an outage, this seeder is reachable long before the query's next attempt.
+  if (renewal_query_) renewal_query_->send_query(now, source);
 }
 
 std::vector<Endpoint> ViewerStatistics::list_answering_senders() const {

@@ -90,13 +90,15 @@ class Viewer : public Node, private FetchObserver {
   Viewer(const ViewerConfig& config, NodeOutput& output);
 
   // Continues with the stream `name` on the present connections. All later events are of that stream, which starts as
-  // after a join. Throws a UserError, and changes nothing, unless the token covers it. Like the next two, it must not
-  // be called from the NodeOutput.
+  // after a join. Throws a UserError, and changes nothing, unless the accepted token covers it. Like the next two, it
+  // must not be called from the NodeOutput.
   void switch_stream(TimePoint now, std::string_view name);
   // Moves the connections to `token` once a seeder has accepted it, and emits a TokenRenewalEvent in either case. A
-  // later call supersedes it. Throws a UserError if `token` is of other keys, or does not cover the stream.
+  // later call supersedes it. Throws a UserError if `token` is of other keys, or does not cover the stream. No
+  // refusal of the present token ends the viewer meanwhile.
   void renew_token(TimePoint now, const ViewerToken& token);
-  // Leads to one StreamListEvent, which also answers the calls until then.
+  [[nodiscard]] bool has_pending_renewal() const { return renewal_query_ != nullptr; }
+  // Leads to one StreamListEvent, which also answers the calls until then. It waits for a pending renewal.
   void request_stream_list(TimePoint now);
   // For a player that has waited for media during `duration`, after its first picture and apart from skips. It may
   // report a long stall in pieces, of which all but the first are continuations. Only the session log uses it.
@@ -164,7 +166,8 @@ class Viewer : public Node, private FetchObserver {
   void request_certificate(TimePoint now);
   void finish_viewer(TimePoint now, std::string error);
   [[nodiscard]] std::unique_ptr<Playout> make_playout();
-  [[nodiscard]] std::unique_ptr<StreamQuery> make_query(const ViewerToken& token);
+  [[nodiscard]] std::unique_ptr<StreamQuery> make_query(const ViewerToken& token, const std::string& stream_name);
+  void start_renewal_query();
   void process_queries(TimePoint now);
   void finish_renewal(TimePoint now, std::string error);
 
@@ -182,7 +185,8 @@ class Viewer : public Node, private FetchObserver {
   std::unique_ptr<EpochReporter> epoch_reporter_ = std::make_unique<EpochReporter>(fetcher_);
   std::uint64_t earlier_played_count_ = 0;  // This and the next are of the streams before the last switch.
   std::uint64_t earlier_skipped_count_ = 0;
-  std::unique_ptr<StreamQuery> list_query_;
+  bool needs_stream_list_ = false;
+  std::unique_ptr<StreamQuery> list_query_;     // Null during a renewal, whose result decides which token it uses.
   std::unique_ptr<StreamQuery> renewal_query_;  // Tests `next_token_`.
   ViewerToken next_token_;
   Secret query_entropy_ = config_.entropy;

@@ -12,6 +12,7 @@ import urllib.parse
 
 import pytest
 
+from browser_site import start_websocket_seeder
 from players import read_cdn_configuration, start_nginx, start_server_viewer
 from processes import BRAIDCAST, allocate_address, fetch_metrics, fetch_url, run_braidcast, wait_until
 from test_named_streams import create_stream_key, publish_stream, start_pool
@@ -58,6 +59,18 @@ def replace_token(deployment, process, token_path, new_token_path):
     process.wait_for_log("the seeders have accepted")
     arguments = ["--key", deployment.publisher_key_path, "--seeders", deployment.get_seeder_addresses(), previous_token]
     run_braidcast("revoke", *arguments, check=True)
+
+
+def make_revoked_token(deployment, streams, key_path=None):
+    """An operator's token, which every seeder refuses. `key_path` revokes it."""
+    path = deployment.directory / "revoked.token"
+    run_braidcast("token", "--key", deployment.publisher_key_path, "--operator", "--streams", streams, "--output", path,
+                  check=True)
+    run_braidcast("revoke", "--key", key_path or deployment.publisher_key_path, "--seeders",
+                  deployment.get_seeder_addresses(), "--token-file", path, check=True)
+    wait_until(lambda: all(fetch_metrics(seeder.metrics_address)["braidcast_seeder_revoked_tokens"]
+                           for seeder in deployment.seeders), "the revocation at every seeder")
+    return path
 
 
 def post_switch(address, name, headers=None):
@@ -154,10 +167,19 @@ def test_c_library_lists_switches_and_renews(deployment, publishers):
             assert cause in read_event(SWITCH_FAILED).message
         library.braidcast_renew_token(viewer, token[:-1].encode())
         assert b"truncated" in read_event(RENEWAL_FAILED).message
+        refused_token = make_revoked_token(deployment, "league,cup").read_bytes()
+        for _ in range(2):
+            library.braidcast_renew_token(viewer, refused_token)
+        library.braidcast_switch_stream(viewer, b"cup/c")
+        assert b"superseded" in read_event(RENEWAL_FAILED).message
+        assert b"was revoked" in read_event(RENEWAL_FAILED).message
+        assert b"league" in read_event(SWITCH_FAILED).message
         library.braidcast_renew_token(viewer, issue_token(deployment, "next", "--streams", "league,cup").read_bytes())
+        library.braidcast_switch_stream(viewer, b"cup/c")
         read_event(TOKEN_RENEWED)
+        read_event(SWITCHED)
+        assert read_segment("cup/c") & (KEYFRAME | DISCONTINUITY) == KEYFRAME | DISCONTINUITY
         assert revoke_tokens(deployment, deployment.get_seeder_addresses(), token).returncode == 0
-        switch_stream("cup/c")
         assert not any(read_segment("cup/c") & DISCONTINUITY for _ in range(3))
     finally:
         library.braidcast_close_viewer(viewer)
@@ -178,6 +200,11 @@ def test_cdn_serves_each_stream_only_to_its_fans(deployment, publishers, long_sa
     start_nginx(deployment, read_cdn_configuration(1, [allocate_address(), origin_address], SECRET, cdn_address),
                 f"http://{cdn_address}/")
     wait_until(lambda: any(fetch_metrics(metrics_address).values()), "a played segment")
+    previous_token = deployment.operator_token_path.read_text()
+    deployment.operator_token_path.write_text(make_revoked_token(deployment, "*").read_text())
+    origin.send_signal(signal.SIGHUP)
+    origin.wait_for_log("keeping the previous token")
+    deployment.operator_token_path.write_text(previous_token)
     deployment.seeders[0].kill()
     publish_stream(deployment, create_stream_key(deployment, "league/later")[0], long_sample_path)
     next_token_path = deployment.directory / "next.token"
@@ -208,3 +235,28 @@ def test_cdn_serves_each_stream_only_to_its_fans(deployment, publishers, long_sa
                          {"X-Origin-Secret": SECRET}) == expected_response
     assert fetch_url(f"http://{metrics_address}/health")[0] == 200
     assert fetch_metrics(metrics_address)['braidcast_viewer_origin_stream_current{stream_name="cup/c"}'] == 1
+
+
+def test_status_refuses_a_token_that_a_scoped_key_has_revoked(deployment):
+    start_pool(deployment)
+    key_path = deployment.directory / "league.key"
+    run_braidcast("issuer-key", "--key", deployment.publisher_key_path, "--streams", "league", "--output", key_path,
+                  check=True)
+    result = run_braidcast("status", "--token-file", make_revoked_token(deployment, "league", key_path), "--seeders",
+                           deployment.get_seeder_addresses())
+    assert result.returncode != 0 and "the token was revoked" in result.stderr
+
+
+def test_websocket_origin_checks_credentials_over_udp(deployment, long_sample_path):
+    urls = [start_websocket_seeder(deployment).websocket_url for _ in range(4)]
+    deployment.start_publisher(long_sample_path)
+    secret_path = deployment.directory / "cdn.secret"
+    secret_path.write_text(SECRET)
+    address = allocate_address()
+    origin = start_server_viewer(deployment, "--websocket-urls", ",".join(urls), "--cdn-origin", address,
+                                 "--cdn-secret-file", secret_path)
+    origin.wait_for_events("played", 2)
+    token_path = issue_token(deployment, "fan.token")
+    credential = run_braidcast("cdn-credential", "--token-file", token_path, check=True).stdout
+    wait_until(lambda: fetch_url(f"http://{address}/access?credential={credential.strip()}",
+                                 {"X-Origin-Secret": SECRET})[0] == 204, "a granted credential")

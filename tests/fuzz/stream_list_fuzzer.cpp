@@ -34,7 +34,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static const Credential credential = issue_viewer_token(sample::kPublisherKey, 1, 0, {"league"}).credential;
   FuzzedDataProvider input(data, size);
   HelloRecorder output;
-  StreamQuery query(credential, {}, 1, output);
+  StreamQuery query(credential, "", {}, 1, output);
   for (TimePoint now{1s}; input.remaining_bytes() > 0 && !query.is_finished(); now += 50ms) {
     query.process_timeouts(now, {&kSeeder, 1});
     MessageBuffer buffer;

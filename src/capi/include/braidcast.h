@@ -82,7 +82,8 @@ BraidcastViewer* braidcast_open_stream(const char* link, const char* stream_name
 int braidcast_switch_stream(BraidcastViewer* viewer, const char* stream_name);
 
 /* Replaces the token without an interruption. `token` is a token or a link, whose seeders are ignored. The answer is
- * BRAIDCAST_EVENT_TOKEN_RENEWED or BRAIDCAST_EVENT_RENEWAL_FAILED, unless a later valid token supersedes it first. */
+ * BRAIDCAST_EVENT_TOKEN_RENEWED or BRAIDCAST_EVENT_RENEWAL_FAILED, the latter also if a later token supersedes it
+ * first. A list request, and a switch that the present token does not cover, wait for that answer. */
 int braidcast_renew_token(BraidcastViewer* viewer, const char* token);
 
 /* Asks for the streams that the token covers. One BRAIDCAST_EVENT_STREAM_LIST or BRAIDCAST_EVENT_LIST_FAILED answers

@@ -22,7 +22,7 @@ RevocationSubmitter::RevocationSubmitter(const RevocationSubmitterConfig& config
       submission_id_key_(derive_mac_key(generate_secret(), "submission")) {
   Progress progress;
   for (std::span token_ids = config.token_ids; !token_ids.empty();) {
-    const std::size_t count = std::min<std::size_t>(token_ids.size(), get_max_token_count(config.key.certificate));
+    const std::size_t count = std::min<std::size_t>(token_ids.size(), get_max_token_count(config.key));
     progress.queue.emplace_back(kDistantPast, submissions_.size());
     submissions_.push_back({sign_revocation(config.key, token_ids.first(count))});
     token_ids = token_ids.subspan(count);

@@ -42,6 +42,7 @@ std::string_view strip_page_address(std::string_view text) {
 }
 
 bool covers_token(const IssuerKey& key, const ViewerToken& token) {
+  if (key.scopes.empty()) return token.scopes.empty();
   if (key.certificate.scopes.count == 0) return true;
   return !token.scopes.empty() && std::ranges::all_of(token.scopes, [&](const Scope& scope) {
     return Claims{.scopes = key.certificate.scopes}.covers_stream(scope.prefix);

@@ -42,15 +42,8 @@ class ViewerPool::Worker {
 
   void renew_token(const ViewerToken& token) {
     loop_.post_task([this, token] {
-      for (Slot& slot : slots_) {
-        try {
-          if (slot.viewer)
-            slot.viewer->call_node([&](TimePoint now) { slot.viewer->get_node().renew_token(now, token); });
-          slot.plan.viewer.token = select_stream(token, slot.plan.viewer.token.stream_name);
-        } catch (const UserError& error) {
-          if (slot.plan.host.handle_event) slot.plan.host.handle_event(TokenRenewalEvent{error.what()});
-        }
-      }
+      next_token_ = token;
+      for (Slot& slot : slots_) renew_slot_token(slot);
     });
   }
 
@@ -89,15 +82,29 @@ class ViewerPool::Worker {
     slot.plan.viewer.signature_cache = &signature_cache_;
     const EventHandler handle_event = [this, &slot](const Event& event) {
       if (slot.plan.host.handle_event) slot.plan.host.handle_event(event);
+      if (const auto* renewal = std::get_if<TokenRenewalEvent>(&event); renewal && renewal->error.empty())
+        accepted_token_ = slot.viewer->get_node().get_token();
       if (std::holds_alternative<FinishedEvent>(event)) loop_.post_task([this, &slot] { remove_viewer(slot); });
     };
     NodeHostConfig host_config = slot.plan.host;
     host_config.handle_event = handle_event;
     try {
+      ViewerToken& token = slot.plan.viewer.token;
+      if (accepted_token_) token = select_stream(*accepted_token_, token.stream_name);
       slot.viewer = std::make_unique<HostedNode<Viewer>>(loop_, std::move(host_config), slot.plan.viewer);
       slot.timer.set_deadline(slot.plan.exit_time);
+      if (next_token_ && next_token_->credential.secret != token.credential.secret) renew_slot_token(slot);
     } catch (const UserError& error) {
       handle_event(FinishedEvent{error.what()});
+    }
+  }
+
+  void renew_slot_token(Slot& slot) {
+    if (!slot.viewer) return;
+    try {
+      slot.viewer->call_node([&](TimePoint now) { slot.viewer->get_node().renew_token(now, next_token_.value()); });
+    } catch (const UserError& error) {
+      if (slot.plan.host.handle_event) slot.plan.host.handle_event(TokenRenewalEvent{error.what()});
     }
   }
 
@@ -113,6 +120,8 @@ class ViewerPool::Worker {
   ViewerPool& pool_;
   EventLoop loop_;
   SignatureCache signature_cache_;
+  std::optional<ViewerToken> next_token_;      // Of the latest renew_token.
+  std::optional<ViewerToken> accepted_token_;  // The latest that the seeders have accepted from a viewer.
   std::deque<Slot> slots_;
   std::thread thread_;
 };

@@ -26,7 +26,8 @@ class ViewerPool {
 
   // May be called from any thread. Afterwards no viewer joins.
   void begin_shutdown();
-  // May be called from any thread. Each running viewer gets a TokenRenewalEvent, and later ones join with `token`.
+  // May be called from any thread. Each running viewer gets a TokenRenewalEvent. Later ones join with `token` once the
+  // seeders have accepted it, and until then renew their own.
   void renew_token(const ViewerToken& token);
 
  private:

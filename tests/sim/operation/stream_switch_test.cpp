@@ -169,13 +169,95 @@ TEST_F(StreamSwitchTest, RefusedRenewalKeepsThePreviousToken) {
   EXPECT_THAT(get_viewer().played_labels, MatchesRegex("a{14,}"));
 }
 
-TEST_F(StreamSwitchTest, SwitchCanFollowARenewalAtOnce) {
+TEST_F(StreamSwitchTest, SwitchUsesANewTokenOnlyOnceItIsAccepted) {
   Viewer& viewer = watch_first_stream();
   viewer.renew_token(get_time(), make_token(8, 1h, {"league", "cup"}));
+  EXPECT_THROW(viewer.switch_stream(get_time(), "cup/c"), UserError);
+  advance_time(100ms);
   viewer.switch_stream(get_time(), "cup/c");
   advance_time(5s);
   EXPECT_THAT(get_viewer().renewal_errors, ElementsAre(""));
   EXPECT_THAT(get_viewer().played_labels, MatchesRegex("a+c{4,}"));
+}
+
+TEST_F(StreamSwitchTest, ListDuringARenewalUsesTheTokenThatResults) {
+  Viewer& viewer = watch_first_stream();
+  for (const Duration expiry_time : {Duration{1s}, Duration{1h}}) {
+    viewer.renew_token(get_time(), make_token(8, expiry_time, {"league", "cup"}));
+    viewer.request_stream_list(get_time());
+    advance_time(4s);
+  }
+  EXPECT_THAT(get_viewer().renewal_errors, ElementsAre(HasSubstr("has expired"), ""));
+  EXPECT_THAT(get_viewer().stream_lists,
+              ElementsAre(Field(&StreamListEvent::streams, SizeIs(2)), Field(&StreamListEvent::streams, SizeIs(3))));
+}
+
+TEST_F(StreamSwitchTest, RenewalDuringAnOutageOutlivesTheExpiryOfThePreviousToken) {
+  constexpr int kViewerCount = 12;
+  std::vector<Viewer*> viewers(kViewerCount);
+  for (int index = 0; index < kViewerCount; ++index)
+    viewers[index] = &start_viewer(kViewerPort + index, {3}, select_stream(make_token(10 + index, 25s), "league/a"));
+  advance_time(5s);
+  const auto change_links = [&](const auto& change_link) {
+    for (int index = 0; index < kViewerCount * kSeederCount; ++index)
+      change_link(kViewerPort + index / kSeederCount, 1 + index % kSeederCount);
+  };
+  change_links([&](int viewer_port, int seeder_port) { block_link(viewer_port, seeder_port); });
+  for (int index = 0; index < kViewerCount; ++index) {
+    viewers[index]->request_stream_list(get_time());
+    advance_time(400ms);
+    viewers[index]->renew_token(get_time(), make_token(100 + index));
+  }
+  advance_time(22s);
+  change_links([&](int viewer_port, int seeder_port) { unblock_link(viewer_port, seeder_port); });
+  advance_time(15s);
+  for (int index = 0; index < kViewerCount; ++index) {
+    const Observations& viewer = get_observations(kViewerPort + index);
+    EXPECT_EQ(viewer.exit_error, std::nullopt);
+    EXPECT_THAT(viewer.renewal_errors, ElementsAre(""));
+    EXPECT_THAT(viewer.stream_lists, ElementsAre(Field(&StreamListEvent::streams, SizeIs(2))));
+    EXPECT_THAT(viewer.played_labels, MatchesRegex("a{14,}"));
+  }
+}
+
+class ScopedRevocationTest : public StreamSwitchTest {
+ protected:
+  // An issuer key for `league` revokes the ID 8.
+  ScopedRevocationTest() {
+    const RevocationMessage message{.kind = RevocationMessage::Kind::kSubmission,
+                                    .revocation = sign_revocation(key_, std::array<std::uint64_t, 1>{8})};
+    MessageBuffer buffer;
+    seeders_[1]->receive_datagram(
+        get_time(), {make_endpoint(kPublisherPort), encode_message(message, {key_.submission_key}, buffer)});
+    advance_time(3s);
+  }
+
+  StreamListEvent fetch_list(const std::vector<std::string>& prefixes) {
+    start_viewer(kViewerPort, {3}, make_token(8, 1h, prefixes)).request_stream_list(get_time());
+    advance_time(4s);
+    return get_viewer().stream_lists.at(0);
+  }
+
+  IssuerKey key_ = derive_issuer_key(kKey, {"league"});
+};
+
+TEST_F(ScopedRevocationTest, ListHasOnlyTheStreamsForWhichTheTokenIsValid) {
+  for (const std::vector<std::string>& prefixes :
+       {std::vector<std::string>{"league"}, {"league/a"}, {"league/later"}, {"league/a", "league/b"}})
+    EXPECT_THAT(fetch_list(prefixes).error, HasSubstr("was revoked")) << prefixes.front();
+  EXPECT_THAT(fetch_list({"league", "cup"}).streams, ElementsAre(Field(&StreamListEntry::name, "cup/c")));
+}
+
+TEST_F(ScopedRevocationTest, RenewalIsCheckedForTheStreamThatPlaysOrIsAwaited) {
+  Viewer& viewer = watch_first_stream(make_token(7, 1h, {"league", "cup"}));
+  for (const char* name : {"league/a", "league/later", "cup/c"}) {
+    viewer.switch_stream(get_time(), "cup/c");
+    viewer.renew_token(get_time(), make_token(8, 1h, {"league", "cup"}));
+    viewer.switch_stream(get_time(), name);
+    advance_time(6s);
+  }
+  EXPECT_THAT(get_viewer().renewal_errors, ElementsAre(HasSubstr("was revoked"), HasSubstr("was revoked"), ""));
+  EXPECT_THAT(get_viewer().played_labels, MatchesRegex("a{9,}c{5,}"));
 }
 
 }  // namespace

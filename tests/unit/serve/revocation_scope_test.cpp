@@ -1,5 +1,7 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "serve/denials.h"
 #include "serve/revocation_log.h"
 
 namespace braidcast {
@@ -27,6 +29,51 @@ TEST_F(RevocationScopeTest, AppliesOnlyToTheStreamsOfTheKeyAndMasksNoWiderRevoca
   EXPECT_TRUE(is_revoked("league/ab"));
 }
 
+TEST_F(RevocationScopeTest, KeyOfAnEarlierReleaseRevokesOnlyForTheDefaultStream) {
+  const IssuerKey key = make_key({});
+  token_ids_.resize(get_max_token_count(key), 8);
+  ASSERT_TRUE(log_.add_revocation(decode_revocation(encode_revocation(sign_revocation(key, token_ids_))).value()));
+  EXPECT_TRUE(is_revoked(""));
+  EXPECT_FALSE(is_revoked("league/a"));
+  EXPECT_EQ(log_.get_token_count(), 2);
+  const Revocation revocation = sign_revocation(make_key({""}), token_ids_);
+  EXPECT_FALSE(log_.has_token_ids(revocation));
+  ASSERT_TRUE(log_.add_revocation(revocation));
+  EXPECT_TRUE(is_revoked("league/a"));
+}
+
+TEST_F(RevocationScopeTest, KnownIssueEditedKeyOfAnEarlierReleaseRevokesNamedStreams) {
+  IssuerKey key = make_key({});
+  key.scopes = {Scope{}};
+  log_.add_revocation(sign_revocation(key, token_ids_));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(log_.get_token_ids() && is_revoked("league/a")), "is_revoked");
+}
+
+TEST_F(RevocationScopeTest, CountsEachTokenOnceInAnyOrder) {
+  std::vector<std::vector<std::string>> scopes{{}, {""}, {"cup"}, {"league", "cup"}};
+  do {
+    RevocationLog log(make_key({}).publisher_public_key, nullptr);
+    for (const auto& prefixes : scopes) {
+      ASSERT_TRUE(log.add_revocation(sign_revocation(make_key(prefixes), token_ids_)));
+      EXPECT_EQ(log.get_token_count(), 1);
+    }
+  } while (std::ranges::next_permutation(scopes).found);
+}
+
+TEST_F(RevocationScopeTest, HostQueryIsRefusedOnlyIfEveryScopeIsRevoked) {
+  ASSERT_TRUE(log_.add_revocation(sign_revocation(make_key({"league", "cup/final"}), token_ids_)));
+  const std::array<std::string_view, 3> names{"", "league/a/1", "cup/final"};
+  const auto is_refused = [&](const std::vector<std::string>& prefixes) {
+    const Claims claims = issue_viewer_token(publisher_key_, 7, 0, prefixes).credential.claims;
+    return Denials{log_.get_token_ids()}.find_host_reason(claims, names).has_value();
+  };
+  EXPECT_TRUE(is_refused({"league"}));
+  EXPECT_TRUE(is_refused({"league/a", "cup/final"}));
+  EXPECT_FALSE(is_refused({"league", "cup"}));
+  EXPECT_FALSE(is_refused({""}));
+  EXPECT_FALSE(is_refused({}));
+}
+
 TEST_F(RevocationScopeTest, KeyCannotWidenItsCertificateOrUseAnother) {
   for (const char* prefix : {"", "cup"}) {
     IssuerKey key = make_key({"league"});
@@ -39,7 +86,7 @@ TEST_F(RevocationScopeTest, KeyCannotWidenItsCertificateOrUseAnother) {
 
 TEST_F(RevocationScopeTest, LargestRevocationIsNoLargerThanOneWithoutScopes) {
   token_ids_.resize(Revocation::kMaxTokenCount);
-  const std::size_t max_size = encode_revocation(sign_revocation(make_key({}), token_ids_)).size();
+  const std::size_t max_size = encode_revocation(sign_revocation(make_key({""}), token_ids_)).size();
   token_ids_.resize(Revocation::kMaxScopedTokenCount);
   const Revocation revocation = sign_revocation(make_key({"a", "b", "c", "d", "e", "f", "g", "h"}), token_ids_);
   EXPECT_LE(encode_revocation(revocation).size(), max_size);
