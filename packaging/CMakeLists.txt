@@ -51,7 +51,7 @@ install(FILES ../monitoring/alerts.yml ../monitoring/dashboard.json ../monitorin
         DESTINATION ${data_directory}/monitoring)
 install(DIRECTORY ../build-browser/site/ DESTINATION ${data_directory}/browser OPTIONAL)  # From `make browser`.
 install(DIRECTORY ../docs TYPE DOC)
-install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
+install(FILES ../README.md ../CHANGELOG.md ../LICENSE TYPE DOC)
 install(FILES copyright TYPE DOC)
 
 set(CPACK_GENERATOR DEB)
