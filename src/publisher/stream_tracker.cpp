@@ -189,10 +189,12 @@ void StreamTracker::update_live_lock(TimePoint now, Record& record, LockContext 
   }
 }
 
-// The offsets of a file's run are those of the file, so one digest decides.
+// The offsets of a file's run are those of the file, so one digest decides. So are those of a live stream's first run,
+// if it began with the file's first byte.
 void StreamTracker::update_file_lock(Record& record) {
   const Commit& commit = record.commit;
-  if (other_file_runs_.contains(commit.run) || (commit.file_fingerprint == 0 && !record.lock))
+  if (other_file_runs_.contains(commit.run) ||
+      (commit.file_fingerprint == 0 && !record.lock && commit.run != commit.descriptor.timeline))
     return record.lock.reset();
   const std::optional<bool> is_equal = record.search.compare_range(buffer_, config_.digest_key, commit, commit.offset);
   const bool is_identified = commit.file_fingerprint == config_.file.value().fingerprint || ranges_.has_run(commit.run);

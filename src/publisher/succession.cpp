@@ -140,7 +140,7 @@ class Planner {
     // A gap of the input also refutes the true alignment, which may be later than the lock's within the tolerance.
     if (Duration& min_duration = plan.gap->min_duration; !record_.is_proven())
       min_duration = std::max<Duration>(min_duration - kDatingTolerance + std::min<Duration>(lag, 0s), 0s);
-    if (!record_.is_proven() || (!context_.config.file && involves_file())) {
+    if (!record_.is_proven() || context_.config.file.has_value() != (commit_.file_fingerprint != 0)) {
       plan.junction = std::max(plan.junction, Junction::kNextByte);
       if ((!is_dated() && !is_near) || involves_file()) max_duration.reset();
     }

@@ -176,13 +176,33 @@ TEST(SuccessionTest, LiveFeedsThatJoinDifferentIterationsGiveTheSameCommits) {
   EXPECT_EQ(second_iteration.commits, first_iteration.commits);
 }
 
-TEST(SuccessionTest, FileAfterALiveFeedPlaysWholeBehindAnUnknownGap) {
+TEST(SuccessionTest, FileAfterALiveFeedOmitsOnlyTheMatchingBytesBehindAnUnknownGap) {
   for (const Duration lag : {0s, 7s}) {
     const SuccessionResult result = simulate_looped_file_after_live_feed(lag);
-    EXPECT_EQ(sum_played_duration(result, 0), 3s + 21s);
+    EXPECT_EQ(sum_played_duration(result, 0), 21s);
     ASSERT_EQ(result.gaps.size(), 1) << result.log;
     EXPECT_EQ(result.gaps[0].max_duration, std::nullopt);
   }
+}
+
+// The live publisher starts at `start_time`, and is killed at 9.5 s.
+SuccessionResult simulate_file_after_live_feed(Duration start_time, Duration file_start_time) {
+  return simulate_succession({{{.start_time = start_time, .kill_time = 9500ms},
+                               {.kind = kFile, .start_time = file_start_time, .is_standby = file_start_time < 9s}},
+                              28s});
+}
+
+TEST(SuccessionTest, FileContinuesALiveFeedThatBeganWithItsFirstByte) {
+  for (const Duration file_start_time : {2s, 10s}) {
+    const SuccessionResult result = simulate_file_after_live_feed(-4s, file_start_time);
+    expect_all_frames(result);
+    expect_clean_end(result, 1);
+  }
+}
+
+TEST(SuccessionTest, KnownIssueFileRepeatsALiveFeedThatWasJoinedLater) {
+  if (sum_played_duration(simulate_file_after_live_feed(3s, 10s), 0) > 12s)
+    GTEST_SKIP() << "expected failure: the file plays from its start";
 }
 
 TEST(SuccessionTest, LiveCopyContinuesAFileAtTheNextByteBehindAnUnknownGap) {

@@ -298,10 +298,14 @@ TEST_F(StreamTrackerTest, FileSeeksToTheNewestCommitAndReturnsIfItsBytesDiffer) 
   EXPECT_EQ(cursor.get_read_request(now_).seek_offset, 0);
 }
 
-TEST_F(StreamTrackerTest, FileIsNotSearchedForALiveFeed) {
+// Only the offsets of a stream's first run can be those of the file.
+TEST_F(StreamTrackerTest, FileIsNotSearchedForALaterRunOfALiveFeed) {
   config_.file = {1, InputOffset{10} << 30};
   FileCursor cursor(buffer_, tracker_);
-  const Commit commit = add_commit({}, 1);
+  Commit commit = make_commit({}, sample::generate_media(kSegmentSize, 1), 1s);
+  commit.run = 2;
+  tracker_.add_commit(commit);
+  tracker_.update_locks(now_);
   cursor.update_target();
   EXPECT_FALSE(cursor.is_seeking());
   now_ += 2s;
