@@ -93,6 +93,11 @@ void WatchSession::open_file_output(const std::string& path) {
   file_output_.emplace(path, FileOutput::Handlers{handle_write, handle_completion}, kMaxEventDelay);
   const PlaybackCursor& cursor = file_output_->get_initial_cursor();
   if (!cursor.reference) return;
+  if (cursor.reference->commit.descriptor.stream != viewer_->get_node().get_token().credential.stream) {
+    throw UserError(
+        "--output {} is a recording of another stream; expected the --stream that it was recorded with, or a new file",
+        path);
+  }
   viewer_->get_node().resume_from_cursor(cursor);
   viewer_->get_node().set_recorded_commit(find_resume_commit(cursor, read_clock()));
 }

@@ -85,6 +85,7 @@ void Seeder::receive_datagram(TimePoint now, const Datagram& datagram) {
   advance_time(now);
   const auto type = static_cast<MessageType>(datagram.payload[0]);
   if (type == MessageType::kRequest || type == MessageType::kHello) return server_.receive_datagram(now, datagram);
+  if (has_message_type(datagram.payload, ControlType::kEpochReport)) server_.receive_datagram(now, datagram);
   if (type == MessageType::kCorruptionReport) {
     if (const auto report = server_.accept_corruption_report(now, datagram))
       forward_corruption_report(now, *stream, *report);
@@ -247,7 +248,8 @@ void Seeder::publish_host_state(TimePoint now) {
                         .pool_tag = config_.pool_tag,
                         .neighbors = neighbors_,
                         .replica_rate = replica_rate_,
-                        .has_catalog = catalog_exchange_.is_current()};
+                        .has_catalog = catalog_exchange_.is_current(),
+                        .final_commits = final_commits_};
   if (state == server_.get_host_state()) return;
   for (ContentSink* sink : sinks_) sink->set_host_state(now, state);
 }

@@ -39,6 +39,9 @@ void SkipReporter::begin_at_origin(const StreamOrigin& origin) {
 
 bool SkipReporter::end_stream(const StreamEnd& end) {
   const bool is_repeated = is_between_streams();
+  // The next stream may be announced before its first commit names one that the viewer has missed.
+  if (is_repeated && end.timeline > ended_timeline_ && end.timeline < cursor_.timeline && cursor_at_end_)
+    cursor_ = *cursor_at_end_;
   const std::uint64_t skipped_count = skipped_count_;
   const bool is_own = end.timeline == cursor_.timeline;
   if (end.timeline >= cursor_.timeline && (has_begun() || (is_resuming() && (is_own || !cursor_.has_stream_ended)))) {
@@ -55,6 +58,7 @@ bool SkipReporter::end_stream(const StreamEnd& end) {
   }
   ended_timeline_ = end.timeline;
   cursor_.has_stream_ended = true;
+  cursor_at_end_ = cursor_;
   return !is_repeated || skipped_count_ > skipped_count;
 }
 

@@ -125,8 +125,9 @@ class SkipReporter {
   NodeOutput& output_;
   State state_ = State::kJoining;
   PlaybackCursor cursor_;
-  std::optional<SegmentNumber> saved_segment_;  // The last of the earlier process.
-  bool has_played_ = false;                     // In this process or the earlier one.
+  std::optional<PlaybackCursor> cursor_at_end_;  // After the last end_stream.
+  std::optional<SegmentNumber> saved_segment_;   // The last of the earlier process.
+  bool has_played_ = false;                      // In this process or the earlier one.
   bool has_logged_omission_ = false;
   SegmentNumber ended_timeline_ = 0;
   TimePoint run_time_ = kDistantPast;  // Of the latest call of detect_pause.

@@ -48,6 +48,9 @@ def test_one_ticket_plays_two_streams_until_one_key_is_revoked(deployment, sampl
     short_publisher = publish_stream(deployment, create_stream_key(deployment, "league/short")[0], sample_path)
 
     assert (short_publisher.wait(30), short_viewer.wait(30)) == (0, 0)
+    result = run_braidcast("watch", "--token-file", deployment.token_path, "--seeders", deployment.seeders[0].address,
+                           "--stream", "league/long", "--output", short_viewer.output_path)
+    assert (result.returncode, "a recording of another stream" in result.stderr) == (2, True), result.stderr
     assert short_viewer.output_path.read_bytes() == sample_path.read_bytes()
     long_viewer.wait_for_events("played")
     assert long_sample_path.read_bytes().startswith(long_viewer.output_path.read_bytes())

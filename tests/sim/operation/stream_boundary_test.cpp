@@ -128,18 +128,18 @@ TEST_P(StreamBoundaryTest, StatusTellsAStreamThatHasNotStartedFromSilentSeeders)
   EXPECT_TRUE(viewer.is_isolated(get_time()));
 }
 
-TEST_P(StreamBoundaryTest, DISABLED_ViewerLearnsAMissedEndFromRestartedSeeders) {
+TEST_P(StreamBoundaryTest, ViewerLearnsAMissedEndFromRestartedSeeders) {
   expect_report_of_missed_end([&] {
     start_seeders();
     advance_time(3s);
   });
 }
 
-TEST_P(StreamBoundaryTest, DISABLED_ViewerLearnsAMissedEndAfterTheLeaseHasExpired) {
+TEST_P(StreamBoundaryTest, ViewerLearnsAMissedEndAfterTheLeaseHasExpired) {
   expect_report_of_missed_end([&] { advance_time(kLeaseDuration + 10s); });
 }
 
-TEST_P(StreamBoundaryTest, DISABLED_ViewerLearnsAMissedEndWhileTheNextPublisherHasNoInput) {
+TEST_P(StreamBoundaryTest, ViewerLearnsAMissedEndWhileTheNextPublisherHasNoInput) {
   expect_report_of_missed_end([&] {
     start_seeders();
     publish_stream(0);

@@ -129,6 +129,18 @@ TEST_F(TwoStreamTest, ReportsTwoStreamsThatItMissedAfterAnEnd) {
   EXPECT_EQ(playout.get_played_count(), 4);
 }
 
+// Restarted seeders have no commit, so the open segment comes first.
+TEST_F(TwoStreamTest, ReportsMissedStreamsAfterTheNextOneHasBeenAnnounced) {
+  for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
+  const Segment next = follow_missed_streams(seal_second_stream(0, 30));
+  advance_time(30'100ms);
+  playout.add_descriptor(now, next.commit.descriptor);
+  playout.process_timeouts(now);
+  deliver_segment(next);
+  EXPECT_EQ(sum_reports_until(40s), 6s);
+  EXPECT_EQ(playout.get_played_count(), 4);
+}
+
 TEST_F(TwoStreamTest, ReportsTheAnnouncedStartOfAMissedStreamOnce) {
   for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
   constexpr SegmentNumber kTimeline = kNewEpoch - 400'000;
