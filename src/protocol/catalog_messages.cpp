@@ -28,7 +28,8 @@ DataRate decode_rate(std::uint8_t code) {
 
 void write_report(WireWriter& writer, const StreamReport& report) {
   const auto state = static_cast<unsigned>(report.state);
-  writer.write_u8(pack_flags((state & 1U) != 0, (state & 2U) != 0, report.has_withdrawn_replaced_key));
+  writer.write_u8(
+      pack_flags((state & 1U) != 0, (state & 2U) != 0, report.has_withdrawn_replaced_key, report.needs_members));
   writer.write_u8(encode_rate(report.rate, /*rounds_up=*/false));
   writer.write_u8(encode_rate(report.admitted_rate, /*rounds_up=*/true));
 }
@@ -37,7 +38,7 @@ StreamReport read_report(WireReader& reader) {
   StreamReport report;
   bool has_low_bit = false;
   bool has_high_bit = false;
-  reader.read_flags(has_low_bit, has_high_bit, report.has_withdrawn_replaced_key);
+  reader.read_flags(has_low_bit, has_high_bit, report.has_withdrawn_replaced_key, report.needs_members);
   report.state = static_cast<StreamReport::State>((has_low_bit ? 1 : 0) + (has_high_bit ? 2 : 0));
   report.rate = decode_rate(reader.read_u8());
   report.admitted_rate = decode_rate(reader.read_u8());

@@ -95,11 +95,12 @@ struct StreamReport {
   // In steps of 5%. The first is rounded down, and the second up.
   DataRate rate;
   DataRate admitted_rate;
+  bool needs_members = false;  // Its replica knows no member.
 
   bool operator==(const StreamReport&) const = default;
 };
 
-// The sender's own record in one stream, for a seeder that does not carry that stream.
+// The sender's own record in one stream, for a seeder that does not carry that stream or knows no member of it.
 struct StreamMember {
   MemberRecord record;
   std::optional<DataRate> live_rate;  // Unset unless the stream is live.

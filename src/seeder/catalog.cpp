@@ -66,7 +66,7 @@ std::vector<Endpoint> CatalogStream::list_publishers() const {
 
 StreamReport CatalogStream::make_report() const {
   if (admission.is_refused()) return {.has_withdrawn_replaced_key = !accepts_replaced_key};
-  return {state, !accepts_replaced_key, admission.get_rate(), admission.get_admitted_rate()};
+  return {state, !accepts_replaced_key, admission.get_rate(), admission.get_admitted_rate(), needs_members};
 }
 
 LeaseResult Catalog::add_lease(TimePoint now, const Lease& lease) {

@@ -23,6 +23,7 @@ struct CatalogStream {
   std::map<std::pair<Endpoint, PublicKey>, Publisher> publishers;
   StreamAdmission admission;
   StreamReport::State state = StreamReport::State::kAbsent;  // Of this seeder's replica.
+  bool needs_members = true;                                 // The same.
   bool accepts_replaced_key = true;                          // Of `certificate`.
   TimePoint replaced_key_end_time = kNever;                  // When that ends.
 
@@ -44,7 +45,10 @@ class Catalog {
   void renew_lease(TimePoint now, StreamNumber stream, const Endpoint& publisher);
   // These two take a stream of the catalog.
   StreamAdmission& get_admission(StreamNumber stream) { return streams_.at(stream).admission; }
-  void set_state(StreamNumber stream, StreamReport::State state) { streams_.at(stream).state = state; }
+  void set_state(StreamNumber stream, StreamReport::State state, bool needs_members) {
+    streams_.at(stream).state = state;
+    streams_.at(stream).needs_members = needs_members;
+  }
   // The stream's records verify with its replaced key only until `end_time`, or an earlier call's.
   void withdraw_replaced_key(TimePoint now, StreamNumber stream, TimePoint end_time);
   void expire_leases(TimePoint now);

@@ -164,16 +164,16 @@ void CatalogExchange::answer_summary(TimePoint now, const Contact& sender, const
 }
 
 const StreamMember* CatalogExchange::draw_member(TimePoint now, const CatalogMessage& summary) {
-  const auto is_absent = [&](StreamNumber stream) {
+  const auto is_needed = [&](StreamNumber stream) {
     if (stream == kDefaultStream) return !summary.member;
     const auto entry = catalog_.get_streams().find(stream);
     const StreamReport* report =
         entry == catalog_.get_streams().end() ? nullptr : find_report(now, summary, entry->second);
-    return report != nullptr && report->state == StreamReport::State::kAbsent;
+    return report != nullptr && (report->state == StreamReport::State::kAbsent || report->needs_members);
   };
   std::vector<const StreamMember*> members;
   for (const auto& [stream, member] : own_members_) {
-    if (is_absent(stream)) members.push_back(&member);
+    if (is_needed(stream)) members.push_back(&member);
   }
   return members.empty() ? nullptr : members[random_.draw_index(members.size())];
 }

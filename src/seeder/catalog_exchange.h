@@ -49,7 +49,7 @@ class CatalogExchange {
   void receive_request(TimePoint now, const Datagram& datagram, const LeaseRequest& request);
   void receive_message(TimePoint now, const Endpoint& source, const CatalogMessage& message);
   void answer_summary(TimePoint now, const Contact& sender, const CatalogMessage& message);
-  // Returns its record in a random stream of those that the sender of `summary` does not carry, or null.
+  // Returns its record in a random stream of those for which the sender of `summary` needs one, or null.
   const StreamMember* draw_member(TimePoint now, const CatalogMessage& summary);
   // Returns whether any of them differs from this seeder's.
   bool receive_summary_reports(TimePoint now, const Endpoint& source, const CatalogMessage& message);

@@ -156,6 +156,11 @@ void Replica::restart_catch_up(TimePoint now) {
   is_accepting_ = false;
 }
 
+void Replica::add_referred_members(TimePoint now, std::span<const MemberRecord> members) {
+  if (publisher_client_.get_registration_time() != kDistantPast) return;
+  for (const MemberRecord& member : members) members_.add_provisional_member(now, member);
+}
+
 void Replica::begin_drain(TimePoint now) {
   is_draining_ = true;
   publisher_client_.report_draining(now);

@@ -88,6 +88,8 @@ class Replica : private FetchObserver {
   void set_certificate(const StreamCertificate& certificate, bool accepts_replaced_key);
   // Whether all that it holds verifies with `certificate`.
   [[nodiscard]] bool is_signed_by(const StreamCertificate& certificate) const;
+  // For a replica that no publisher has told of any member. It verifies the records.
+  void add_referred_members(TimePoint now, std::span<const MemberRecord> members);
   void begin_drain(TimePoint now);
   // The seeder can send `upload_rate`, and its replicas divide the budgets for control messages.
   void set_upload_rate(DataRate upload_rate, std::size_t replica_count);

@@ -127,7 +127,7 @@ void Seeder::start_replicas(TimePoint now) {
     if (stream.admission.is_refused() || replicas_.find_replica(number) != nullptr) continue;
     Replica& replica = add_replica(derive_stream_seeder_key(config_.key, stream.certificate), stream.list_publishers());
     replica.set_certificate(stream.certificate, stream.accepts_replaced_key);
-    catalog_exchange_.get_catalog().set_state(number, StreamReport::State::kIdle);
+    catalog_exchange_.get_catalog().set_state(number, StreamReport::State::kIdle, /*needs_members=*/true);
     start_replica(replica);
   }
 }
@@ -140,7 +140,8 @@ void Seeder::update_catalog(TimePoint now) {
     for (const Endpoint& publisher : replica->get_publisher_client().list_responsive_publishers(now))
       catalog.renew_lease(now, replica->get_stream(), publisher);
     const bool has_stopped = get_stream_statistics(*replica).has_stopped();
-    catalog.set_state(replica->get_stream(), has_stopped ? StreamReport::State::kStopped : replica->get_state(now));
+    catalog.set_state(replica->get_stream(), has_stopped ? StreamReport::State::kStopped : replica->get_state(now),
+                      replica->get_members()->empty());
   }
   contact_start_time_ = revocations_.is_isolated() ? kNever : std::min(contact_start_time_, now);
   catalog_exchange_.set_current(revocations_.is_current() && contact_start_time_ <= now - kCatalogDelay);
@@ -154,11 +155,6 @@ void Seeder::update_catalog(TimePoint now) {
   measure_streams(now);
   admit_streams(now);
   update_referrals(now);
-  const std::vector<Contact> contacts = catalog_exchange_.list_tagged_contacts();
-  for (const auto& replica : replicas_.get_replicas()) {
-    replica->get_publisher_client().set_contacts(now, contacts);
-    replicas_.update_timeout(*replica);
-  }
 }
 
 void Seeder::measure_streams(TimePoint now) {

@@ -45,6 +45,20 @@ TEST_F(SeederReportTest, SeederThatNeverReachesThePublisherFetchesFromItsPeers) 
   EXPECT_TRUE(get_statistics(7).is_accepting);
 }
 
+TEST_F(SeederReportTest, SeederThatJoinsAfterThePublisherHasExitedFetchesTheWindow) {
+  for (const int index : {0, 1}) {
+    publish_stream(index);
+    advance_time(8s);
+    index == 0 ? end_input(kPublisherPort) : kill_node(kPublisherPort + 1);
+    advance_time(3s);
+    restart_seeder(7 + index);
+    advance_time(3s);
+    for (const ReplicaStatistics& stream : get_statistics(7 + index).streams)
+      EXPECT_GE(stream.stored_segment_count, 7) << stream.stream_name;
+    EXPECT_EQ(get_statistics(7 + index).streams.size(), index + 1);
+  }
+}
+
 TEST_F(SeederReportTest, SeederThatRefusesTheOnlyStreamDoesNotAcceptViewers) {
   publish_stream(0);
   advance_time(5s);
@@ -119,6 +133,16 @@ TEST_F(SeederReportTest, SeederThatRefusesAStreamListsItAndRefersItsViewers) {
   advance_time(6s);
   EXPECT_THAT(get_observations(kViewerPort).played_labels, MatchesRegex("a{7,}"));
   EXPECT_EQ(get_observations(kViewerPort).skipped_count, 0);
+}
+
+TEST_F(SeederReportTest, DefaultStreamsWithOtherPublishersStayApartDespiteCommonPeers) {
+  start_pool({.publishers = {make_endpoint(kPublisherPort)}});
+  start_publisher(kPublisherPort, 'd');
+  restart_seeder(7, {.publishers = {make_endpoint(kPublisherPort + 1)}});
+  advance_time(10s);
+  EXPECT_GT(get_statistics(3).stored_segment_count, 0);
+  EXPECT_EQ(get_statistics(7).streams.at(0).epoch, 0);
+  EXPECT_EQ(get_statistics(7).streams.at(0).member_count, 0);
 }
 
 TEST_F(SeederReportTest, CatalogDoesNotFollowAConfiguredPeerIntoAnotherPool) {

@@ -14,7 +14,8 @@ TEST(CatalogMessagesTest, ReportsKeepRatesToFivePercentHoweverOftenTheyAreForwar
   CatalogMessage message{.digests = std::vector<std::uint32_t>(kMaxStreamCount)};
   for (std::size_t index = 0; index < kMaxStreamCount; ++index) {
     const DataRate rate = DataRate::from_kbps(static_cast<double>(37 * index * index));
-    message.reports.push_back({static_cast<StreamReport::State>(index % 4), index % 3 == 0, rate, rate});
+    message.reports.push_back(
+        {static_cast<StreamReport::State>(index % 4), index % 3 == 0, rate, rate, index % 5 == 0});
   }
   message.member = {{.endpoint = Endpoint::from_ipv4(1, 2)}, DataRate::from_kbps(4000)};
   const CatalogMessage decoded = encode_and_decode(message).value();
@@ -25,6 +26,7 @@ TEST(CatalogMessagesTest, ReportsKeepRatesToFivePercentHoweverOftenTheyAreForwar
     const StreamReport& report = decoded.reports[index];
     EXPECT_EQ(report.state, expected.state);
     EXPECT_EQ(report.has_withdrawn_replaced_key, expected.has_withdrawn_replaced_key);
+    EXPECT_EQ(report.needs_members, expected.needs_members);
     EXPECT_LE(report.rate, expected.rate);
     EXPECT_GE(report.admitted_rate, expected.rate);
     EXPECT_LE(report.admitted_rate, report.rate * 1.051);
