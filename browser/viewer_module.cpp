@@ -60,6 +60,11 @@ std::string get_input_text() { return {input.begin(), input.end()}; }
   instance->get_viewer().report_stall(from_milliseconds(duration_ms), is_continuation);
 }
 
+// The input is the reason.
+[[clang::export_name("reportDroppedSegment")]] void report_dropped_segment(double duration_ms) {
+  instance->get_viewer().report_dropped_segment(from_milliseconds(duration_ms), get_input_text());
+}
+
 [[clang::export_name("verifyClock")]] void verify_clock() { instance->get_viewer().verify_clock(read_clock()); }
 
 // Returns the milliseconds until the next call is due. Any other call may shorten that time.

@@ -346,6 +346,7 @@ export class BraidcastPlayer extends EventTarget {
       this.#playedCountSinceDrop = 0;
       this.#gaps.addDroppedSegment(segment);
       const reason = isLate ? 'late' : 'no_keyframe';
+      this.#postCommand('reportDroppedSegment', { durationMs: segment.duration_ms, reason });
       return this.#dispatchDetail('skipped', { segment: segment.number, reason, duration_ms: segment.duration_ms });
     }
     if (this.#playedCountSinceDrop === 0) Object.assign(segment, { is_break: true, video_frames_before_break: [] });

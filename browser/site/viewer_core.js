@@ -120,6 +120,16 @@ export class ViewerCore {
     this.#exports?.reportStall(durationMs, false);
   }
 
+  /**
+   * @param {number} durationMs
+   * @param {string} reason
+   */
+  reportDroppedSegment(durationMs, reason) {
+    if (!this.#exports) return;
+    this.#writeInput(encoder.encode(reason));
+    this.#exports.reportDroppedSegment(durationMs);
+  }
+
   stopViewer() {
     this.#callModule('stopViewer', '');
     this.#exports = null;

@@ -76,6 +76,10 @@ const COMMANDS = {
   reportStall(durationMs) {
     core.reportStall(durationMs);
   },
+  /** @param {{durationMs: number, reason: string}} drop */
+  reportDroppedSegment({ durationMs, reason }) {
+    core.reportDroppedSegment(durationMs, reason);
+  },
   stopViewer() {
     setTimeout(close, STOP_DELAY_MS);
     if (network) core.stopViewer();

@@ -13,3 +13,11 @@ The seeders' counters of played and skipped segments still describe delivery. A 
 
 **Tests.** `SessionLogTest.DroppedSegmentCountsAsSkippedAndNotAsPlayed`, `EventQueueTest.ReportsEachDroppedSegmentOnce`, `test_segments_that_a_stalled_player_loses_count_as_skipped`,
 and `test_browser_reports_what_its_blocked_page_has_dropped`.
+
+**A run under faults.** Real processes on one machine: five seeders with room for about 24 of 37 viewers, which include Chromium and Firefox; a player that stalls for 20 s, a viewer that is paused for 8 s, and a killed seeder.
+The browsers were killed at the end, so their last 2 s are missing. Each cell has the reported figure and then that of the viewers' events. The events' viewers are those that played within 3 s, and `status` takes a mean over 6 s.
+
+| keyframe interval | sessions | without playback | played segments | skipped ms | `status` before the faults | after them |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1.2 s | 37, 37 | 12, 12 | 1,845, 1,853 | 272,800, 272,801 | 25, 25 | 20, 20 |
+| 2.4 s | 37, 37 | 12, 12 | 1,435, 1,440 | 226,200, 226,200 | 24, 24 | 20, 19 |

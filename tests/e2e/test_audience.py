@@ -8,6 +8,7 @@ import pytest
 
 from browser_site import start_seeders_behind_link
 from processes import BRAIDCAST, allocate_address, fetch_metrics, run_braidcast, wait_until
+from test_page_states import EMBED_SCRIPT
 from test_page_transports import wait_for_transport
 from tokens import issue_token
 
@@ -150,3 +151,21 @@ def test_browser_reports_one_session_across_a_change_of_transport(deployment, si
     assert played_count - 4 <= report["played_segments"] <= len(browser.read_events("played")) + 1
     for name in ["webtransport", "websocket"]:
         assert report["transports"][name]["played_segments"] > 0 and report["transports"][name]["mean_rtt_ms"] >= 20
+
+
+def test_browser_reports_what_its_blocked_page_has_dropped(deployment, site, browser, tmp_path, long_sample_path):
+    seeders = [deployment.start_seeder("--session-log", tmp_path / f"sessions{index}") for index in range(4)]
+    site.write_config(deployment.get_seeder_addresses())
+    deployment.start_publisher(long_sample_path).wait_for_events("published", 3)
+    browser.get(site.url + "page.css")
+    browser.set_script_timeout(90)
+    browser.execute_async_script(EMBED_SCRIPT, deployment.token_path.read_text().strip())
+    browser.execute_script("for (const end = Date.now() + 7000; Date.now() < end;);")
+    wait_until(lambda: browser.execute_script("return events.some(({ type }) => type === 'skipped')"), "a skip")
+    seeders[0].wait_for_events("stored", 5)
+    browser.execute_script("player.destroy()")
+    for seeder in seeders:
+        seeder.terminate()
+    for seeder in seeders:
+        seeder.wait(30)
+    assert make_report(tmp_path)["skipped_segments"] >= 3
