@@ -119,6 +119,9 @@ class Fetcher {
     path.send_message(now, state, handshaker_, output_);
     if (state.report.played_count + state.report.skipped_count > 0) report_retransmitter_.record_report(path);
   }
+  [[nodiscard]] bool has_unacknowledged_counts(const Path& path) const {
+    return report_retransmitter_.has_report(path);
+  }
   // Uses `offer` for one Status, of which only the edge and the commit count.
   void request_status(TimePoint now, const ConnectionOffer& offer) {
     former_senders_.request_status(now, {offer, credential_});

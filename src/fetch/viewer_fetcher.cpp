@@ -23,6 +23,10 @@ constexpr Duration kRequestSpacing = 2500us;         // What a request with a fe
 // For the edge of a seeder that refuses the viewer. A segment is due seconds after it begins, so several can be lost.
 constexpr Duration kEdgeRequestInterval = 500ms;
 constexpr Duration kEdgeRequestDelay = 1s;  // Without a commit or an answer of a sender.
+// A connection's totals are modulo 256, so its unacknowledged counts must stay below that. It takes one large piece of
+// a backlog at a time, which leaves room for the last piece and for the segments until the connection times out.
+constexpr int kMaxReportedCount = 160;
+constexpr int kMaxAddedCount = 32;
 
 // From when `path` should hold the part after its edge. About kNever while that part is not known to exist.
 TimePoint compute_lag_time(const FetchState& state, const Path& path) {
@@ -156,8 +160,17 @@ void ViewerFetcher::poll_all_senders(TimePoint now) {
 void ViewerFetcher::report_segment(bool is_played) {
   is_playing_ = is_playing_ || is_played;
   state_.subscription.has_played = state_.subscription.has_played || is_played;
-  std::uint8_t& count = is_played ? unsent_report_.played_count : unsent_report_.skipped_count;
-  if (count < UINT8_MAX) ++count;
+  ++(is_played ? unsent_played_count_ : unsent_skipped_count_);
+}
+
+ClientReport ViewerFetcher::take_unsent_report(const Path& path) {
+  const auto take_count = [&](int& unsent_count) {
+    const bool must_wait = unsent_count > kMaxAddedCount && has_unacknowledged_counts(path);
+    const int count = must_wait ? 0 : std::min(unsent_count, kMaxReportedCount);
+    unsent_count -= count;
+    return static_cast<std::uint8_t>(count);
+  };
+  return {.played_count = take_count(unsent_played_count_), .skipped_count = take_count(unsent_skipped_count_)};
 }
 
 void ViewerFetcher::apply_status(TimePoint now, Path& path) {
@@ -272,7 +285,7 @@ void ViewerFetcher::send_requests(TimePoint now) {
     paths = {std::ranges::min(paths, {}, &Path::get_last_send_time)};
   }
   for (Path* path : paths) {
-    ClientReport counts = can_take_report(now, *path) ? take_unsent_report() : ClientReport{};
+    ClientReport counts = can_take_report(now, *path) ? take_unsent_report(*path) : ClientReport{};
     counts.quality = quality_meter_.take_due_report(now, *path, state_, can_take_report);
     const ClientState client_state{.pacing_rate = pacing_rate,
                                    .needs_announcements = needs_announcements,

@@ -52,7 +52,8 @@ class ViewerFetcher final : public Fetcher {
   // Counts a segment for the next report to a sender.
   void report_segment(bool is_played);
   QualityMeter& get_quality_meter() { return quality_meter_; }
-  ClientReport take_unsent_report() { return std::exchange(unsent_report_, {}); }
+  // Returns as many of the unsent counts as the next request of `path` can carry.
+  ClientReport take_unsent_report(const Path& path);
   // Whether the viewer has played, or has been granted the whole stream. From then on an overload does not turn it
   // away.
   [[nodiscard]] bool is_playing() const override { return is_playing_; }
@@ -91,7 +92,8 @@ class ViewerFetcher final : public Fetcher {
   ReliableScheduler reliable_scheduler_{state_, get_job_table(), phase_};
   StartMonitor start_monitor_;
   QualityMeter quality_meter_;
-  ClientReport unsent_report_;
+  int unsent_played_count_ = 0;
+  int unsent_skipped_count_ = 0;
   TimePoint epoch_time_ = kDistantPast;
   TimePoint uplink_idle_time_ = kDistantPast;
   TimePoint edge_request_time_ = kDistantPast;

@@ -209,7 +209,7 @@ void Viewer::finish_viewer(TimePoint now, std::string error) {
   const auto get_priority = [](const auto& path) { return std::pair(path->is_open(), path->get_last_receive_time()); };
   while (!fetcher_.get_paths().empty()) {
     const Path& path = **std::ranges::max_element(fetcher_.get_paths(), {}, get_priority);
-    ClientReport report = fetcher_.take_unsent_report();
+    ClientReport report = fetcher_.take_unsent_report(path);
     report.quality = fetcher_.get_quality_meter().make_final_report(now, path);
     fetcher_.remove_sender(now, Endpoint(path.get_endpoint()), report);
   }

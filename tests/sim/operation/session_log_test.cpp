@@ -194,6 +194,10 @@ TEST_F(SessionLogTest, SeedersCountEverySkipOfALongOutageAndNoFurtherViewer) {
     }
     EXPECT_LT(viewer_count, 2.5) << second;
   }
+  std::uint64_t reported_count = 0;
+  for (const Seeder* seeder : seeders) reported_count += seeder->get_statistics().server.reported_skipped_count;
+  EXPECT_NEAR(static_cast<double>(reported_count), get_observations(kViewerPort).skipped_duration / 1.0s, 1);
+  EXPECT_GT(reported_count, 290);
 }
 
 TEST_F(SessionLogTest, WaitForTheStreamIsNoStartupTime) {
