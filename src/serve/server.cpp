@@ -334,6 +334,11 @@ bool Server::rebind_connection(TimePoint now, const Datagram& datagram, const Co
     return false;
   }
   remove_from_shedding_order(index);
+  // It is the latest viewer of another token, and has not used that so far.
+  if (rebinding.claims.token_id != connection.session.token_id) {
+    connection.viewer_start_time = now;
+    connection.activity_start_offset = std::chrono::floor<std::chrono::milliseconds>(now - connection.open_time);
+  }
   assign_claims(now, rebinding.claims, index);
   shedding_order_.add_usage(connection.session.token_id, connection.grant.committed_rate, connection.extra_share_count);
 

@@ -220,6 +220,16 @@ TEST_F(StreamSwitchTest, RenewalDuringAnOutageOutlivesTheExpiryOfThePreviousToke
   }
 }
 
+TEST_F(StreamSwitchTest, RenewalToATokenAtItsLimitEndsTheEarlierViewerOfThatToken) {
+  Viewer& viewer = watch_first_stream();
+  start_viewer(kViewerPort + 1, {3}, select_stream(make_token(8), "league/a"));
+  advance_time(5s);
+  viewer.renew_token(get_time(), make_token(8));
+  advance_time(20s);
+  EXPECT_EQ(get_viewer().exit_error, std::nullopt);
+  EXPECT_THAT(get_observations(kViewerPort + 1).exit_error, Optional(HasSubstr("more viewers than its limit")));
+}
+
 class ScopedRevocationTest : public StreamSwitchTest {
  protected:
   // An issuer key for `league` revokes the ID 8.
