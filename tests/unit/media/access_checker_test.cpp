@@ -131,7 +131,10 @@ TEST_F(AccessCheckerTest, TokensOfThePublisherKeyNeedNoScopeProof) {
 }
 
 TEST_F(AccessCheckerTest, RefusesACredentialWithAnyChangedDigit) {
-  const std::string text = format_cdn_credential(make_credential(kUnixTimeS + 1));
+  ProvenCdnCredential proven = make_credential(kUnixTimeS + 1, {""});
+  proven.scope_proofs.resize(1);  // Any intact one suffices.
+  ASSERT_EQ(check_access(proven), kGranted);
+  const std::string text = format_cdn_credential(proven);
   for (std::size_t index = 0; index < text.size(); ++index) {
     EXPECT_FALSE(parse_cdn_credential(text.substr(0, index)));
     const auto credential = parse_cdn_credential(std::string(text).replace(index, 1, text[index] == '2' ? "4" : "2"));
