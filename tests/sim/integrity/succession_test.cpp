@@ -980,6 +980,21 @@ TEST(SuccessionTest, KnownIssueCopyBeyondTheComparedLagRepeatsMedia) {
   if (sum_played_duration(result, 0) > 8s) GTEST_SKIP() << "expected failure: the copy is played again";
 }
 
+// Neither side can tell the split from a failure of the other, after which it must continue.
+TEST(SuccessionTest, KnownIssueSplitPublishesLaterMediaUnderLowerNumbers) {
+  std::vector<Commit> commits = simulate_succession({.publishers = {{}, {.is_standby = true}},
+                                                     .split_start_time = 3500ms,
+                                                     .split_end_time = 9500ms,
+                                                     .seeder_count = 6})
+                                    .commits;
+  std::ranges::sort(commits, {}, [](const Commit& each) { return each.descriptor.segment; });
+  const auto steps_back = [](const Commit& earlier, const Commit& later) {
+    return later.descriptor.position < earlier.descriptor.position;
+  };
+  if (std::ranges::adjacent_find(commits, steps_back) != commits.end())
+    GTEST_SKIP() << "expected failure: the media steps back in the order of the numbers";
+}
+
 TEST(SuccessionTest, LoopedInputContinuesInTheSameIteration) {
   for (const InputKind kind : {kFile, kPipe}) {
     const SuccessionResult result =

@@ -177,6 +177,19 @@ TEST_P(NamedStreamBoundaryTest, SavedEndKeepsTheNumbersOfANewKeyAscending) {
   EXPECT_GT(final_commits_[1].at(0).descriptor.epoch, last_segment);
 }
 
+TEST_P(NamedStreamBoundaryTest, KnownIssueRestartForgetsTheNumbersOfAnUnendedStreamWithAnotherKey) {
+  watch_stream(kViewerPort);
+  publish_stream('a', 1, 1h);
+  advance_time(8s);
+  kill_node(kPublisherPort);
+  start_seeders();
+  publish_stream('b', 2);
+  advance_time(15s);
+  ASSERT_THAT(get_observations(kViewerPort).played_labels, testing::StartsWith("a"));
+  if (!get_observations(kViewerPort).played_labels.ends_with('b'))
+    GTEST_SKIP() << "expected failure: the running viewer ignores the lower numbers";
+}
+
 INSTANTIATE_TEST_SUITE_P(Streams, StreamBoundaryTest, testing::Values("", "league/a"),
                          [](const auto& each) { return each.param.empty() ? "Default" : "Named"; });
 
