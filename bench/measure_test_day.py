@@ -30,6 +30,8 @@ PROBES_PER_SAMPLE = 4
 SO_TIMESTAMPNS = 35
 TIMESPEC = struct.Struct("qq")
 PROBE = struct.Struct("!?dd")  # Whether it is a reply, the request's send time, and the time that the peer held it.
+LAB_PROCESS_KINDS = {"braidcast": "supervisor", "braidcast-load": "viewers", "braidcast-seed": "seeders",
+                     "braidcast-pub": "publisher"}
 MS_PER_TICK = 1000 // os.sysconf("SC_CLK_TCK")
 
 
@@ -59,7 +61,7 @@ class RoundTripProbe:
 
 
 def read_machine_counters() -> dict[str, int]:
-    """See proc(5). The packet counters omit the loopback interface, and cover a tunnel's packets only once."""
+    """See proc(5)."""
     ticks = Path("/proc/stat").read_text().split(maxsplit=9)[1:9]
     names = "user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"
     counters = {f"{name}_ms": int(count) * MS_PER_TICK for name, count in zip(names, ticks)}
@@ -84,8 +86,8 @@ def read_process_counters(tunnel_name: str, load_id: int | None) -> dict[str, in
                 kind = "tunnel"
             elif int(process_id) in (os.getpid(), load_id):
                 kind = "load" if int(process_id) == load_id else "sampler"
-            elif name in ("braidcast", "exe"):
-                kind = "worker" if b"lab-worker" in Path(f"/proc/{process_id}/cmdline").read_bytes() else "supervisor"
+            elif name in LAB_PROCESS_KINDS:
+                kind = LAB_PROCESS_KINDS[name]
             else:
                 continue
             queue_ns = sum(int(Path(f"/proc/{process_id}/task/{task}/schedstat").read_bytes().split()[1])
@@ -127,7 +129,7 @@ def main() -> None:
     launch_s = time.time() - start_s
     lab = subprocess.Popen([SCRIPT_DIRECTORY / "test_day.sh", "run", options.hosts, str(options.host_index),
                             str(options.start_time_ms), options.output_directory, *options.lab_options])
-    load = None
+    load: subprocess.Popen[bytes] | None = None
     seconds = range(FIRST_SAMPLE_S, LOAD_START_S + LOAD_DURATION_S + 1)
     increments: dict[str, list[int]] = {}  # Of each counter, in the interval that ends at each of `seconds`.
     previous: Counter[str] = Counter()

@@ -16,7 +16,8 @@ DATAGRAM_SIZE = 58_000
 RECEIVE_BUFFER_SIZE = 16 << 20
 
 
-def exchange_datagrams(addresses: list[str], port: int, rate_mbps: float, start_unix_s: float, duration_s: float) -> int:
+def exchange_datagrams(addresses: list[str], port: int, rate_mbps: float, start_unix_s: float,
+                       duration_s: float) -> int:
     """Returns the received bytes."""
     connection = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_SIZE)
