@@ -76,7 +76,7 @@ def read_machine_counters() -> dict[str, int]:
 
 
 def read_process_counters(tunnel_name: str, load_id: int | None) -> dict[str, int]:
-    """Returns user, system and run queue time by "KIND.PROCESS_ID/NAME". Kernel threads and the rest are omitted."""
+    """Returns user, system and run queue time by "KIND.PROCESS_ID/NAME"."""
     counters: dict[str, int] = {}
     for process_id in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
@@ -86,10 +86,8 @@ def read_process_counters(tunnel_name: str, load_id: int | None) -> dict[str, in
                 kind = "tunnel"
             elif int(process_id) in (os.getpid(), load_id):
                 kind = "load" if int(process_id) == load_id else "sampler"
-            elif name in LAB_PROCESS_KINDS:
-                kind = LAB_PROCESS_KINDS[name]
             else:
-                continue
+                kind = LAB_PROCESS_KINDS.get(name, "other:" + name.partition("/")[0].replace(".", "_"))
             queue_ns = sum(int(Path(f"/proc/{process_id}/task/{task}/schedstat").read_bytes().split()[1])
                            for task in os.listdir(f"/proc/{process_id}/task"))
             user_ms, system_ms = (int(count) * MS_PER_TICK for count in fields.split()[11:13])
