@@ -20,6 +20,7 @@ PHASES = {"joins": range(0, 20), "steady": range(20, 25), "seeder kills": range(
           "after": range(42, 60)}
 FULL_AUDIENCE = range(20, 60)
 LOAD_SECONDS = range(2, 11)  # From the start of udp_load.py.
+MAX_JOIN_S = 5  # A longer join misses one segment a second.
 MIN_AVAILABLE_CORES = 0.8
 PROCESS_KINDS = "viewers", "seeders", "publisher", "tunnel", "supervisor", "sampler", "load"
 
@@ -40,10 +41,15 @@ class Machine:
     def compute_process_cores(self, kinds: Iterable[str], seconds: range) -> float:
         return self.compute_rate((f"{kind}/{mode}_ms" for kind in kinds for mode in ("user", "system")), seconds)
 
-    def compute_unused_cores(self, seconds: range) -> float:
-        """Returns the time that no listed process used and that was not stolen."""
-        return float(self.samples["core_count"] - self.compute_process_cores(PROCESS_KINDS, seconds)
-                     - self.compute_rate(["steal_ms"], seconds))
+    def compute_busy_cores(self, seconds: range) -> float:
+        """The kernel only samples user and system time, which misses periodic work."""
+        return float(self.samples["core_count"] - self.compute_rate(["idle_ms", "iowait_ms", "steal_ms"], seconds))
+
+    def compute_peak_steal(self) -> float:
+        return max(self.compute_rate(["steal_ms"], range(start, start + 1)) for start in range(FULL_AUDIENCE.stop))
+
+    def has_available_cores(self) -> bool:
+        return bool(self.samples["core_count"] - self.compute_peak_steal() >= MIN_AVAILABLE_CORES)
 
     def get_load_seconds(self) -> range:
         start_s = self.samples["load_start_s"]
@@ -55,7 +61,7 @@ class Machine:
     def count_skips(self, seconds: range = range(1000)) -> int:
         return sum(self.records["skip_counts"].get(str(second), 0) for second in seconds)
 
-    def count_plays(self, seconds: range = range(1000)) -> int:
+    def count_plays(self, seconds: range) -> int:
         return sum(count for time_ms, count in self.records["plays"] if time_ms // 1000 in seconds)
 
     def list_round_trips_s(self, seconds: range) -> list[float]:
@@ -109,6 +115,9 @@ def read_machine(records: dict[str, Any], samples_path: Path) -> Machine:
 
 def print_result(report: dict[str, Any], machines: list[Machine], publishers: list[Machine]) -> None:
     violations = ", ".join(f"{count:,} `{name}`" for name, count in report["violations"].items() if count)
+    other_kinds = {name.partition("/")[0] for each in machines for name in each.increments if name.startswith("other:")}
+    other_cores = sorted((fmean(each.compute_process_cores([kind], FULL_AUDIENCE) for each in machines), kind)
+                         for kind in other_kinds)
     print_table(["result", "value"], [
         ["Machines with viewers", len(machines)],
         ["Machines whose records are missing", report["diagnostics"]["machines"]["missing_count"]],
@@ -117,7 +126,10 @@ def print_result(report: dict[str, Any], machines: list[Machine], publishers: li
         ["By reason", ", ".join(f"{count:,} `{name}`" for name, count in report["skips_by_reason"].items() if count)],
         ["Violations", violations or "none"],
         ["Machines with skips", sum(machine.count_skips() > 0 for machine in machines)],
+        [f"Machines with {MIN_AVAILABLE_CORES} cores available in every second",
+         sum(map(Machine.has_available_cores, machines))],
         ["Overhead", report["overhead_ratio"]],
+        ["Largest other processes, cores", ", ".join(f"{cores:.2f} `{kind}`" for cores, kind in other_cores[:-4:-1])],
         ["Latest launch, s", max(machine.samples["launch_s"] for machine in machines + publishers)],
         ["Busy cores of the publishers' machines",
          ", ".join(f"{each.compute_process_cores(PROCESS_KINDS, FULL_AUDIENCE):.2f}" for each in publishers)]])
@@ -147,13 +159,14 @@ def print_durations(machines: list[Machine], publishers: list[Machine]) -> None:
         "Joins: all of them play": lambda machine: max(to_seconds(time) for _, time in machine.records["joins"]),
         "Steady play: its first skip": lambda machine: min(machine.list_skip_seconds(), default=math.inf),
         "Seeder kills: its slowest failover, from the kill":
-            lambda machine: max(machine.list_failover_durations_s(), default=0),
+            lambda machine: max(machine.list_failover_durations_s(), default=math.nan),
         f"Takeover: its seeders hold the next segment, published after {successor[0] - kill_s:.2f} s, from the kill":
             lambda machine: find_store_time_s(machine, successor) - kill_s,
         "Takeover: its skips have ended, from the kill":
             lambda machine: max(find_skip_end_s(machine, range(math.ceil(kill_s), 62)) - math.ceil(kill_s), 0),
         "End: its workers have exited": lambda machine: to_seconds(machine.records["end_time"])}
-    times = {name: list(map(find_time_s, machines)) for name, find_time_s in phases.items()}
+    times = {name: [time_s for time_s in map(find_time_s, machines) if not math.isnan(time_s)]
+             for name, find_time_s in phases.items()}
     print_table(["phase of a machine, s", "half", "90%", "last", "machines that never did"],
                 ([name, *(compute_quantile(values, ratio) for ratio in (0.5, 0.9, 1)), values.count(math.inf)]
                  for name, values in times.items()))
@@ -181,8 +194,8 @@ def list_measures(interface: str) -> dict[str, Callable[[Machine, range], float]
     def make_measure(*names: str, factor: float = 1) -> Callable[[Machine, range], float]:
         return partial(compute_sum, names, factor)
 
-    def compute_kernel_cores(machine: Machine, seconds: range) -> float:
-        return machine.compute_unused_cores(seconds) - machine.compute_rate(["idle_ms", "iowait_ms"], seconds)
+    def compute_other_cores(machine: Machine, seconds: range) -> float:
+        return machine.compute_busy_cores(seconds) - machine.compute_process_cores(PROCESS_KINDS, seconds)
 
     return {
         "Computing: viewers, cores": make_measure("viewers/user_ms"),
@@ -193,10 +206,10 @@ def list_measures(interface: str) -> dict[str, Callable[[Machine, range], float]
         "Sending and receiving: seeders' kernel time": make_measure("seeders/system_ms"),
         "Sending and receiving: the bare loop": make_measure("load/user_ms", "load/system_ms"),
         "Sending and receiving: the tunnel": make_measure("tunnel/user_ms", "tunnel/system_ms"),
-        "**All of these**": lambda machine, seconds: machine.compute_process_cores(PROCESS_KINDS, seconds),
-        "Kernel threads and the remainder": compute_kernel_cores,
+        "Other processes and kernel threads, as the remainder": compute_other_cores,
+        "**Busy**": Machine.compute_busy_cores,
         "Waiting for the disk": make_measure("iowait_ms"),
-        "Stolen by other tenants": make_measure("steal_ms"),
+        "Stolen": make_measure("steal_ms"),
         "Idle": make_measure("idle_ms"),
         "Waiting for the core: the viewers' process, s per s": make_measure("viewers/queue_ms"),
         "Waiting for the core: all its seeders": make_measure("seeders/queue_ms"),
@@ -216,7 +229,7 @@ def compute_median_round_trip_s(machines: list[Machine], seconds: range) -> floa
 
 
 def print_time_split(machines: list[Machine], interface: str) -> None:
-    windows = PHASES | {"bare load": machines[0].get_load_seconds()}
+    windows = PHASES | {"full audience": FULL_AUDIENCE, "bare load": machines[0].get_load_seconds()}
     rows: list[list[str | float]] = [
         [name, *(fmean(measure(machine, seconds) for machine in machines) for seconds in windows.values())]
         for name, measure in list_measures(interface).items()]
@@ -226,31 +239,27 @@ def print_time_split(machines: list[Machine], interface: str) -> None:
 
 
 def print_machine_groups(machines: list[Machine], interface: str) -> None:
-    def count_plays_per_viewer(machine: Machine) -> float:
-        watched_s = sum(FULL_AUDIENCE.stop - join_ms / 1000 for join_ms, _ in machine.records["joins"])
-        return float(machine.count_plays() / watched_s)
+    def count_missed_segments(machine: Machine) -> float:
+        """A viewer reports no skip before it has started."""
+        waits_s = (min(to_seconds(play_ms), FULL_AUDIENCE.stop) - join_ms / 1000
+                   for join_ms, play_ms in machine.records["joins"])
+        return float(machine.count_skips() + sum(max(wait_s - MAX_JOIN_S, 0) for wait_s in waits_s))
 
-    def compute_peak_steal(machine: Machine) -> float:
-        return max(machine.compute_rate(["steal_ms"], range(start, start + 1)) for start in range(FULL_AUDIENCE.stop))
-
-    has_many_skips = sum(machine.count_skips() > 0 for machine in machines) * 2 > len(machines)
-    # A viewer that never starts reports no skip, so plays rank saturated machines better.
-    ranked = sorted(machines, key=lambda each: -count_plays_per_viewer(each) if has_many_skips else each.count_skips())
-    bounds = {"best 10%": (0, 0.1), "10 to 50%": (0.1, 0.5), "50 to 90%": (0.5, 0.9), "last 10%": (0.9, 1),
-              "last 1%": (0.99, 1)}
+    ranked = sorted(machines, key=count_missed_segments)
+    bounds = {"best 10%": (0, 0.1), "first 90%": (0, 0.9), "last 10%": (0.9, 1), "last 1%": (0.99, 1)}
     groups = {name: ranked[int(low * len(ranked)):int(high * len(ranked))] for name, (low, high) in bounds.items()}
-    groups[f"{MIN_AVAILABLE_CORES} cores in every second"] = [
-        each for each in machines if each.samples["core_count"] - compute_peak_steal(each) >= MIN_AVAILABLE_CORES]
+    groups[f"{MIN_AVAILABLE_CORES} cores in every second"] = list(filter(Machine.has_available_cores, machines))
     groups = {name: group for name, group in groups.items() if group}
     measures: dict[str, Callable[[Machine], float]] = {
-        "Skips reported in the whole run": Machine.count_skips,
+        "Segments missed in the whole run": count_missed_segments,
         "Viewers that never started": lambda machine: machine.list_join_durations_s().count(math.inf),
         "Share with a killed seeder": lambda machine: any(each["end_time"] < FULL_AUDIENCE.stop * 1000
                                                           for each in machine.records["seeders"]),
         "CPU time of a fixed computation, ms": lambda machine: float(machine.samples["reference_work_ms"]),
-        "Cores of the bare load": lambda machine: machine.compute_process_cores(["load", "tunnel"],
-                                                                                machine.get_load_seconds()),
-        "Stolen in its worst second": compute_peak_steal,
+        "Cores of the bare load": lambda machine: machine.compute_busy_cores(machine.get_load_seconds()),
+        "MB/s sent before the first kill": lambda machine: machine.compute_rate([f"{interface}/tx_kb"],
+                                                                                PHASES["steady"]),
+        "Stolen in its worst second": Machine.compute_peak_steal,
         "Longest delay of a worker, s":
             lambda machine: to_seconds(machine.records["max_lateness_ms"])}
     rows: list[list[str | float]] = [["Machines", *map(len, groups.values())]]

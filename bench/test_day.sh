@@ -30,7 +30,8 @@ write_bundle() {
   strip -o "$directory/braidcast" "$executable"
   ldd "$executable" | awk '$3 ~ /^\// && $1 !~ /^lib(c|m|dl|rt|pthread|resolv)\.so/ {print $3}' |
     xargs -r cp -L -t "$directory/lib"
-  cp "${BASH_SOURCE[0]}" "$script_directory/../scenarios/test_day_takeover.toml" "$directory"
+  cp "${BASH_SOURCE[0]}" "$script_directory"/{measure_test_day.py,udp_load.py,../scenarios/test_day_takeover.toml} \
+    "$directory"
 }
 
 print_scenario() {

@@ -5,5 +5,139 @@
 Test day has never run as it is specified: 1,000 machines of one core, each with 200 viewers and three seeders. On those machines, how far is 0.4.0 from what the hardware allows, which
 process or queue has the time, and why are the last machines last? One machine cannot answer that, because most of the cost was the network between machines, and it grew with their number.
 
-A second question came from the runs: 0.3 cores belonged to no process that was sampled, also under the bare load, but only with many machines. Whose are they? The bare load alone, on the fewest
-machines that show it, answers that.
+A second question came from the runs: 0.3 cores belonged to no process that was sampled, also under the bare load. Whose are they? The bare load alone, on 24 machines, answered most of that.
+
+## What ran
+
+**This is half of test day. 1,000 machines were requested once and refused, because at most 500 were available.** Real virtual machines ran the unchanged 0.4.0 (6f054a34): 498 of one core, and two of 8 cores for
+the publishers. They had 1,494 seeders, a seeder kill every second from 25.2 s, and a publisher kill at 35.6 s. Their speeds differ by up to a factor of 2, and their network is a user-space tunnel with an MTU of 60,000.
+No machine was excluded or replaced, and all records arrived. The settings are those of `lab --hosts`, with its [jumbo datagrams and milder links](../docs/test-day.md#busy-machines).
+
+The job ran once with 200 viewers on each machine. It collapsed before the first fault, so a second run with 100 each, and the same caps, shows the phases of a job that mostly works.
+After each run, the machines exchanged their viewers' media rate in 58 kB datagrams without any protocol. That is the **bare load**.
+
+## The table
+
+| | 200 viewers each | 100 viewers each |
+| --- | --- | --- |
+| **Result** | | |
+| Skipped | **4,208,083 of 4,993,081 (84%)** | **22,004 of 2,583,179 (0.85%)** |
+| Viewers that never started | 16,388 of 99,600 | 0 of 49,800 |
+| Violations | 715,889 `deadline`, 5,809 `recovery`, 2 `live_edge` | 151 `recovery`, 1 `live_edge` |
+| Machines with skips, of 498 | 498 | 304 |
+| **Cost and [limit](#the-limit), in cores of one machine** | | |
+| The bare load | 0.60 | 0.41 |
+| The limit | **0.66** | **0.44** |
+| What a saturated machine gets | 0.66 | 0.66 |
+| Used | 0.67, to play 5% of the segments | **0.66: 1.5 times the limit** |
+| Needed to play all of them | about 1.1, an estimate: 1.7 times the limit | |
+| **Phases: when half, 90% and the last of the machines had finished, in s** | | |
+| Start: its seeders hold the first segment, which ends at 1 s | 1.12, 1.14, 1.19 | 1.11, 1.13, 1.18 |
+| Joins, which begin until 20 s: all of its viewers play | never; only 36 machines finished | 22.9, 23.9, 28.0 |
+| Steady play: its first skip, where later is better | 12, 15, 18 | 39, never, never |
+| Seeder kills: its slowest failover, from the kill | 2.80, 6.35, 20.4 | 0.62, 1.07, 2.31 |
+| Takeover: the successor publishes, from the kill | 0.97 | 0.63 |
+| Takeover: its seeders hold that segment, from the kill | 1.68, 1.81, 8.71 | 0.76, 0.82, 0.99 |
+| Takeover: its skips have ended, from the kill | never, on any machine | **4, 16, never** (14 machines) |
+| End, planned for 66 s: its workers have exited | 66.1, 66.1, 67.0 | 66.0, 66.1, 66.3 |
+| **Single operations: the median and the 99th percentile, in s** | | |
+| A segment, from its publication to a seeder (88,900 in each run) | 0.22, 1.09 | 0.06, 0.23 |
+| A join, until the first played segment | 3.74, never | 1.99, 3.84 |
+| A failover, from the kill to the request elsewhere (1,381 and 738) | 1.57, 8.68 | 0.56, 1.52 |
+| A round trip between two machines' kernels (79,700); 0.00, 0.02 before the stream | 0.04, 0.77 | 0.02, 0.16 |
+| **A machine's core from 20 to 60 s: the mean of the first 90%, and of the last 10%** | | |
+| Computing: viewers | 0.04, 0.03 | 0.08, 0.07 |
+| Computing: seeders | 0.03, 0.03 | 0.03, 0.03 |
+| Computing: `lab`'s supervisor and the sampler | 0.01, 0.01 | 0.01, 0.01 |
+| Sending and receiving: viewers' kernel time | 0.03, 0.02 | 0.04, 0.04 |
+| Sending and receiving: seeders' kernel time | 0.05, 0.05 | 0.05, 0.05 |
+| Sending and receiving: the tunnel | **0.21, 0.22** | **0.18, 0.19** |
+| The remainder, [mostly the virtual machine's network](#the-remainder) | **0.29, 0.31** | **0.27, 0.27** |
+| Waiting for the disk | 0.00, 0.00 | 0.00, 0.00 |
+| Stolen | **0.34, 0.33** | **0.25, 0.28** |
+| Idle: waiting for a datagram or the next poll | 0.00, 0.00 | 0.09, 0.07 |
+| **Waiting for that core, in s per s, for the same machines** | | |
+| The viewers' process | **0.86, 0.89** | 0.60, 0.67 |
+| Its three seeders together | 2.07, 2.32 | 1.25, 1.44 |
+| The tunnel, which has a higher priority | 0.14, 0.14 | 0.10, 0.11 |
+| **Why the last were last: the first 90%, the last 10% and the last 1%** | | |
+| Segments that a machine missed | 8,220, 8,851, 8,987 | 7, 381, 1,010 |
+| A slower machine? CPU time of a fixed computation, ms | 11.2, 11.9, 12.0 | 11.4, 11.0, 11.4 |
+| Less CPU time? Stolen cores | 0.34, 0.33, 0.33 | 0.25, 0.28, 0.29 |
+| More work? MB/s sent from 20 to 25 s, before any fault | 34, 30, 26 | **57, 71, 89** |
+| A fault? Share of the machines with a killed seeder | 0.06, 0.12, 0.20 | 0.07, 0.06, 0.00 |
+| Waiting for others? Median round trip, s | 0.04, 0.04, 0.05 | 0.02, 0.03, 0.03 |
+| Longest delay of a worker process, s | 3.5, 4.9, 5.5 | 0.35, 0.52, 0.53 |
+| **Traffic that a machine received from 20 to 60 s** | | |
+| MB/s; of those, played | **31; 5** | 57; 50 |
+| Datagrams a second; under the bare load | **5,019; 1,720** | **2,679; 868** |
+
+The machines are ranked by their missed segments. The failovers are those in which a viewer reassigned packets, on the machines that had one. The records have no time at which a viewer completed a segment, so that
+duration is missing. The publishers' machines used under 0.4 of their cores in the sampled processes, and every segment was published.
+
+### The limit
+
+A live job cannot end early, so its limit is CPU time. It is the bare load, measured on the same machines 20 s after the stream, and 0.3 ms for each viewer-second. Of that, 0.2 ms are the viewer's work beyond copies and system
+calls in [density.md](density.md#the-roofline-of-a-hosted-viewer), and 0.1 ms are the same messages at the seeder. The bare loop's interpreter, 0.02 cores, stands in for the 5% that the viewers' links lose. The bare load
+delivered 99.3% and 99.8% of its rate.
+
+**A machine of one core gets two thirds of it.** With no idle time, 80% of the machines were busy for 0.656 to 0.678 cores, and none for over 0.71. Before the stream, the median machine had lost only 0.02. Stolen time that is so
+even, and that follows the machine's own load, is probably the host's work for that machine's traffic, and not other tenants. That cannot be observed from inside.
+
+So **at 200 viewers the limit equals what the machine gets**, and leaves nothing for a takeover. The guess that stolen time singles out a few bad machines, as it did with 2 cores, was wrong: no machine had 0.8 cores available in
+every second, in either run. A target for only such machines would check nothing here.
+
+The estimate of 1.1 cores doubles the traffic and the computing of the second run. It uses a fit to the four measured loads: 0.2 cores at any load, 2.8 ms for each MB, and 60 to 80 µs for each datagram that is sent and received.
+Machines of 2 cores [used 1.0 to 1.2](test-day.md).
+
+### The remainder
+
+The sampler of these runs read only Braidcast's processes and the tunnel. The remainder is nearly all kernel time, and was 0.35 cores under the full bare load, where Braidcast does not run. On 24 other machines, that load cost the
+virtual machine's init process about 0.17 cores and a kernel worker 0.06, in addition to the tunnel. Arriving media does not appear on the network card's counters, so these two presumably carry it. The other 0.1 cores on 500 machines are
+not explained. The sampler now reads every process.
+
+### Why the last were last
+
+- **With 200 viewers there is no tail: all machines are saturated.** Their idle time ended at about 10 s, with half of the audience. Traffic peaked at 57 MB/s at 13 s and then fell to 31, while datagrams rose from 3,400 to 5,000 a second.
+  The mean datagram shrank from 17 to 6 kB, and 84% of the received bytes were never played. The viewers' process got 0.06 cores, about half of what it got for 100 viewers, because the network's work comes first. The queue is in front of
+  that process and not in the network, which lost under 0.01% of the bytes and had a median round trip of 40 ms.
+- **With 100 viewers the last machines had more work.** A tenth of the machines had 86% of the missed segments. They were no slower and had no more faults, but their seeders sent up to 1.6 times as much as the others, already before the first fault.
+  Why viewers preferred those seeders was not traced.
+- **The takeover turns a short pause into a long overload.** It raised the datagrams by 15%, on machines with 0.12 idle cores. Skips rose from about 40 to 2,116 a second, and were still at 250 after 20 s. 94% of that run's skips came after it.
+- The three `live_edge` violations are segments that were handed over 72 to 95 ms after their deadline. They were not traced. The first `deadline` violation is a skip that was reported 1.4 s late.
+
+In the first run, `perf` sampled the viewers and seeders of ten machines at 99 Hz for 30 s. Of 5,359 samples, 62% were in the kernel. The largest item was the switch between tasks, with 17%, which probably includes stolen time, and then the copy with its checksum, with 5%.
+No function of Braidcast had over 1%.
+
+## The loss of a site (simulated)
+
+**These figures are simulated**, with 0.4.0 and fresh seeds. 12,000 viewers, 90% of them browsers, use 48 seeders of 0.4 cores in four sites. A fifth of them switch streams from 24 to 34 s, and one site fails at 28.4 s with the active publishers.
+The limit of the saturation is the 4.3 s that a pool at 86% needs to drain the takeover's backlog of 0.6 s.
+
+| seed | skipped, of about 398,000 | `not_started` among them | `recovery` violations | never started | seconds above 95% CPU | switch: median, p99, in s | messages to seeders per viewer-second: before, peak |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2701 | 1,812 | 692 | 136 | 16 | 11 | 3.3, 13.7 | 6.6, 25.4 |
+| 2702 | 63 | 54 | 0 | 0 | 5 | 2.1, 5.5 | 6.5, 24.4 |
+| 2703 | 209 | 162 | 9 | 1 | 6 | 2.3, 6.5 | 6.5, 24.8 |
+
+The seeders are computing throughout, and the viewers that start last are those that switch. Seed 2701 skipped over three times as much as the worst of five earlier seeds.
+
+## What to speed up first
+
+The machines were busy, so each must get less to do.
+
+1. **Send fewer and fuller datagrams.** Sending and receiving, with the remainder, take 82% of the busy time at 100 viewers, and Braidcast's own computing 16%. A viewer costs 27 datagrams a second in each direction, where its bytes fit in 9 or 10.
+   The difference is about 0.13 of the 0.22 cores above the limit. Not all of it can go: four senders with a burst every 250 ms need 16.
+2. **Make an overloaded viewer ask for less, and for nothing that it cannot play.** At 200 viewers, the machines could have served about half of them, and served 5%. The same feedback probably prolongs the takeover at 100. The bound must
+   react to the viewer's own lateness, since the network's round trip hardly rose. It also has to cover the fourfold rise of messages in the simulated takeover.
+3. **Even out what the machines send.** That is the tail at 100 viewers.
+4. **Optimize the viewers' and seeders' code last.** All of it is 0.11 cores at 100 viewers.
+
+Even all four cannot be expected to pass 200 viewers on these machines, whose limit is all that they have. They can approach 150 each, where the limit is 0.55. A pass at 200 needs a second core or a cheaper network.
+
+## Repeating it
+
+[docs/test-day.md](../docs/test-day.md#measuring-where-the-time-goes) has the commands. `bench/summarize_test_day.py` prints the measured rows above for one run, and also the split of the time in each phase. For the second run, the viewers' `count` in
+the bundle's scenario was 100000, and the options were `--load-mbps 400` and, for `lab`, `--poll-interval-ms 8`. The simulated rows are from `braidcast sim bench/large_pool_86_percent.toml --seed N --report FILE`, which takes 4 minutes and 1.4 GiB on one core.
+
+A rehearsal on four machines found that the sampler missed the workers, which rename themselves. Everything together used 119 core-hours, of which the start of the 500 machines took 53.
