@@ -8,5 +8,6 @@ Found by an independent test (`skip_counters_saturate_in_an_outage`): a viewer h
 
 **A second fault**, found by reading: a seeder estimates its viewers from the segments that they report within 6 s, so the skips of a 60 s outage or pause counted as ten more viewers.
 The estimate now takes from each request only as many skips as were due since the previous one. Counting only played segments was rejected by reasoning: a stream's skipping alert needs 20 viewers, and would end when they skip most.
+On real processes, 10 viewers counted as up to 58 after the feed had omitted 30 s, and now as up to 10.
 
 **Test.** `SessionLogTest.SeedersCountEverySkipOfALongOutageAndNoFurtherViewer`.
