@@ -144,9 +144,9 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
     return std::nullopt;
   }
   contact_start_time_ = std::min(contact_start_time_, now);
-  if (has_new_input) sole_input_start_time_ = std::min(sole_input_start_time_, now);
-  // What arrived before an outage does not show that only this publisher has the input after it.
-  if (!input.has_ended && !input.is_flowing(now)) sole_input_start_time_ = kNever;
+  // The last frame before an outage is released seconds later, at the active publisher too.
+  if (has_new_input && (input.has_ended || input.is_flowing(now)))
+    sole_input_start_time_ = std::min(sole_input_start_time_, now);
   if (is_reported(PublisherActivity::kIngesting)) {
     sole_input_start_time_ = kNever;
     other_input_time_ = now;

@@ -377,6 +377,17 @@ TEST_F(TakeoverTest, LastFrameBeforeACommonOutageCausesNoTakeover) {
   EXPECT_EQ(get_epoch(), 0);
 }
 
+TEST_F(TakeoverTest, InputThatArrivesInBurstsReplacesAnIdlePublisher) {
+  advance_time(3s, true);
+  advance_time(1s);
+  report_activity(PublisherActivity::kIdle);
+  for (int burst = 0; burst < 2; ++burst) {
+    advance_time(100ms, true);
+    advance_time(1900ms);
+  }
+  EXPECT_NE(get_epoch(), 0);
+}
+
 // Every publisher holds the first datagrams of a new sender for a while.
 TEST_F(TakeoverTest, WaitForTheActivePublisherCountsFromTheReleaseOfHeldInput) {
   advance_time(3s, true);
