@@ -6,8 +6,10 @@ Found by an independent test (`missed_interrupted_broadcast_has_no_gap`).
 
 **Cause.** A commit's history names only a stream that has ended. `classify_next_stream` took an empty history after a played end for proof that nothing lay in between.
 
-**Fix.** Only a history that leads back to the played stream proves that. Otherwise the gap has no maximum.
+**Fix.** If the next stream's epoch names a later predecessor than the played end, the gap has no maximum. The missed broadcast's length is unknown, so it has no `skipped` event.
 
-**Cost.** A stream that follows a restart of all servers without state, or a new stream key, may have such a gap although nothing is missing. The missed broadcast's length is unknown, so it has no `skipped` event.
+**First attempt.** Any empty history gave that gap. A recording that was continued on the state directories of 0.3.0 then had one although nothing was missing, because that version saved no checkpoint.
 
-**Test.** `TwoStreamTest.GapIsUnknownUnlessTheNextStreamNamesThePlayedEnd`.
+**Limit.** After a restart of all servers without their state, the epoch names no predecessor, and a broadcast that the viewer missed before that still has no gap.
+
+**Test.** `TwoStreamTest.GapIsUnknownAfterAMissedBroadcastWithoutAnEnd`.

@@ -60,8 +60,9 @@ Transition classify_next_stream(const Commit& played, const Commit& candidate, s
     // No record leads back to the played stream. An ended one that is longer than the time since then is its copy.
     if (ingest_step >= history.ended_position + position) gap.duration += history.ended_position;
     gap.max_duration.reset();
-  } else {
-    // Even after the end of the played stream, one that had no end may lie in between.
+  } else if (!played.flags.is_end_of_stream ||
+             candidate.descriptor.previous_epoch_last_segment > played.descriptor.segment) {
+    // A stream that had no end leaves no history, but the next epoch names its last segment.
     gap.max_duration.reset();
   }
   return gap.max_duration == 0s ? Transition{} : make_gap(gap);

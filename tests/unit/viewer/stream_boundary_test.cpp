@@ -105,11 +105,11 @@ TEST_F(TwoStreamTest, IdleTimeAfterAnUnknownEndLimitsTheGapOnACommonFlow) {
 }
 
 // A broadcast without an end leaves no history.
-TEST_F(TwoStreamTest, GapIsUnknownUnlessTheNextStreamNamesThePlayedEnd) {
+TEST_F(TwoStreamTest, GapIsUnknownAfterAMissedBroadcastWithoutAnEnd) {
   for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
-  Segment next = seal_second_stream(0, 30);
-  next.commit.history = {};
-  deliver_segment(next);
+  SegmentDescriptor descriptor = seal_second_stream(0, 30).commit.descriptor;
+  descriptor.previous_epoch_last_segment = kNewEpoch - 200'000;
+  deliver_segment(seal_segment(descriptor, 1));
   EXPECT_EQ(sum_reports_until(40s), 0s);
   EXPECT_EQ(playout.get_played_count(), 4);
   EXPECT_EQ(output.get_events<GapEvent>().at(0).max_duration, std::nullopt);
