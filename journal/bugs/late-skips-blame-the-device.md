@@ -10,4 +10,8 @@ behind it. Only that, `player_stalled` and `write_failed` give the cause `device
 
 **Cost.** Logs of 0.4.0 viewers, and of 0.4.0 seeders, which omit a reason that they do not know, now give `unknown` for a real suspension. They hold no evidence that tells it from an outage.
 
+**What remains.** Skips over WebSocket can still be `congestion` on a fast link. On six links of the TCP model, the stricter condition changed no count: at 50 Mbit/s, 20% loss and 300 ms,
+5 of 24 skips had that reason before and after. The guess that a full window alone caused them was wrong. The measured rate is low too while the connections stall
+(`ReliableTransportTest.KnownIssueSkipReasonIsCongestionOnAFastLink`).
+
 **Tests.** `SessionLogTest.LinkOutageIsNotBlamedOnTheDevice`, `QualityMeterTest.LateSkipIsASuspensionOnlyAfterAPause`, `AudienceReportTest.DeviceIsTheCauseOnlyForAReasonOfTheDevice`, `ViewerFaultTest.AbandonedSegmentIsNotLate`.

@@ -14,6 +14,7 @@ constexpr int kSegmentCount = 32;
 struct Totals {
   int played_count = 0;
   int skipped_count = 0;
+  int congestion_count = 0;
   double wire_ratio = 0;  // Bytes on the downlinks per published byte.
 };
 
@@ -47,6 +48,7 @@ Totals run_viewers(const TcpLinkProfile& profile, const std::optional<TcpLinkPro
       const NodeNetwork::Observations& observations = network.get_observations(kFirstViewerPort + index);
       totals.played_count += sign * static_cast<int>(observations.played_labels.size());
       totals.skipped_count += sign * observations.skipped_count;
+      totals.congestion_count += sign * observations.congestion_count;
       totals.wire_ratio +=
           sign * (links[index]->get_downlink_size() / DataSize{kSegmentSize}) / kViewerCount / kSegmentCount;
     }
@@ -90,6 +92,13 @@ TEST(ReliableTransportTest, CopiesDoNotFillALinkWithLittleToSpare) {
 TEST(ReliableTransportTest, SlowLinkCarriesWholeSegments) {
   const Totals totals = run_viewers({.downlink_rate = DataRate::from_mbps(3)});
   EXPECT_GT(totals.played_count, 0.62 * kViewerCount * kSegmentCount);  // The link carries 70%.
+  EXPECT_GT(totals.congestion_count, 0.9 * totals.skipped_count);
+}
+
+// Expected failure: the delivered rate cannot tell a slow link from stalled connections.
+TEST(ReliableTransportTest, KnownIssueSkipReasonIsCongestionOnAFastLink) {
+  const Totals totals = run_viewers({0.2, 300ms, DataRate::from_mbps(50)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(totals.congestion_count, 0), "congestion_count");
 }
 
 TEST(ReliableTransportTest, SlowLinkCarriesNoSegmentWithoutItsKeyframe) {

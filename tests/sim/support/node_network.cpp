@@ -134,6 +134,7 @@ void NodeNetwork::Host::emit_event(Event event) {
   if (const auto* finished = std::get_if<FinishedEvent>(&event)) observations.exit_error = finished->error;
   if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
     ++observations.skipped_count;
+    observations.congestion_count += skipped->reason == SkipReason::kCongestion ? 1 : 0;
     observations.skipped_duration += skipped->duration;
   }
   observations.published_count += std::holds_alternative<PublishedEvent>(event) ? 1 : 0;

@@ -19,6 +19,7 @@ class NodeNetwork {
   struct Observations {
     std::string played_labels;  // One for each segment.
     int skipped_count = 0;
+    int congestion_count = 0;  // Of those skips.
     Duration skipped_duration{};
     int published_count = 0;
     std::string log;
