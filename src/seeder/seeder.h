@@ -30,7 +30,7 @@ struct SeederConfig {
   std::optional<DataSize> memory_size;        // What the process may use. Unlimited if unset.
   std::optional<WebSocketUrl> websocket_url;  // At which its driver accepts viewers.
   SessionSink* session_sink = nullptr;
-  MemoryOverhead memory_overhead;  // Of its driver.
+  DataSize process_size;  // Of `memory_size`, what its driver needs in any case.
 };
 
 // The base describes the host by one stream: one that it has yet to catch up with, or else one that it serves.

@@ -197,8 +197,7 @@ std::vector<StreamLoad> Seeder::list_loads(TimePoint now) const {
 }
 
 void Seeder::admit_streams(TimePoint now) {
-  StreamBudget budget{config_.memory_size, config_.memory_overhead,
-                      neighbors_->empty() ? config_.upload_cap : DataRate{}};
+  StreamBudget budget{config_.memory_size, config_.process_size, neighbors_->empty() ? config_.upload_cap : DataRate{}};
   for (const MemberRecord& member : *neighbors_)
     budget.mean_upload_cap += member.upload_cap / static_cast<double>(neighbors_->size());
   std::vector<StreamLoad> loads = list_loads(now);

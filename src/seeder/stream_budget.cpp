@@ -10,7 +10,7 @@ namespace {
 // Of the memory and of the upload caps. The difference is for bitrates that vary.
 constexpr double kAdmissionShare = 0.5;
 constexpr double kMaxShare = 0.75;
-// Of the limit for the windows, where the overhead leaves less than kMaxShare of the memory for them.
+// Of the limit for the windows, where the process leaves less than kMaxShare of the memory for them.
 constexpr double kMaxAdmissionRatio = 0.85;
 
 struct Resource {
@@ -93,10 +93,8 @@ const StreamLoad* select_stream_by_memory(std::span<const StreamLoad> loads, Dat
 
 std::optional<DataSize> StreamBudget::compute_max_window_size() const {
   if (!memory_size) return std::nullopt;
-  const double free_bytes =
-      static_cast<double>((*memory_size - memory_overhead.fixed_size).bytes) / (1 + memory_overhead.window_ratio);
-  return DataSize{
-      static_cast<std::int64_t>(std::clamp(free_bytes, 0.0, static_cast<double>(memory_size->bytes) * kMaxShare))};
+  const DataSize max_size{static_cast<std::int64_t>(static_cast<double>(memory_size->bytes) * kMaxShare)};
+  return std::clamp(*memory_size - process_size, DataSize{}, max_size);
 }
 
 std::optional<StreamRefusal> select_refused_stream(std::span<const StreamLoad> loads, const StreamBudget& budget) {

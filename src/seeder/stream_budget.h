@@ -27,16 +27,10 @@ struct StreamLoad {
   DataSize size;            // Of its window on this seeder.
 };
 
-// What a seeder's process needs beside the windows.
-struct MemoryOverhead {
-  DataSize fixed_size;
-  double window_ratio = 0;  // Of the size of the windows.
-};
-
 struct StreamBudget {
   std::optional<DataSize> memory_size;  // Of this process.
-  MemoryOverhead memory_overhead;
-  DataRate mean_upload_cap;  // Of the pool.
+  DataSize process_size;                // What it needs of that in any case.
+  DataRate mean_upload_cap;             // Of the pool.
 
   // The limit for the sum of the windows.
   [[nodiscard]] std::optional<DataSize> compute_max_window_size() const;

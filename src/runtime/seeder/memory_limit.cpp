@@ -5,23 +5,20 @@
 #include <algorithm>
 #include <fstream>
 
-#include "runtime/udp/message_slots.h"
-#include "runtime/udp/part_copies.h"
+#include "runtime/udp/zero_copy_arena.h"
+#include "seeder/stream_budget.h"
 
 namespace braidcast {
-namespace {
 
-// The resident size of an idle seeder, and the parts that are being fetched.
-constexpr DataSize kProcessSize{20 << 20};
-
-}  // namespace
-
-// Each thread's ZeroCopyArena has a page for messages, its slots, and two generations of parts in whole pages.
-MemoryOverhead estimate_memory_overhead(int thread_count, bool has_zero_copy) {
-  if (!has_zero_copy) return {kProcessSize};
-  const DataSize arena_size{3 * kHugePageSize + MessageSlots::kSlotCount * MessageSlots::kSlotSize};
-  return {kProcessSize + arena_size * thread_count,
-          thread_count * to_seconds(2 * PartCopies::kMinGenerationDuration) / to_seconds(kRetentionDuration)};
+// The arenas only save CPU time, so they get what the streams leave.
+std::size_t compute_generation_capacity(DataSize memory_size, int thread_count) {
+  const DataSize window_size =
+      StreamBudget{memory_size, kSeederProcessSize}.compute_max_window_size().value_or(DataSize{});
+  const std::int64_t arena_bytes = (memory_size - kSeederProcessSize - window_size).bytes / thread_count;
+  const auto generation_bytes =
+      static_cast<std::size_t>(std::max<std::int64_t>(arena_bytes - std::int64_t{ZeroCopyArena::kFixedSize}, 0) / 2);
+  if (generation_bytes < PartCopies::kMinGenerationCapacity) return 0;
+  return std::min(generation_bytes / kHugePageSize * kHugePageSize, PartCopies::kGenerationCapacity);
 }
 
 DataSize read_memory_limit(const std::filesystem::path& root) {

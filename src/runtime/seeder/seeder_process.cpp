@@ -24,6 +24,14 @@ void check_reloaded_config(const SeederConfig& config, const SeederConfig& initi
   }
 }
 
+void limit_zero_copy_memory(DataSize memory_size, int thread_count, SocketConfig& socket) {
+  socket.zero_copy_generation_capacity = compute_generation_capacity(memory_size, thread_count);
+  if (socket.zero_copy_generation_capacity > 0 || socket.zero_copy_mode == ZeroCopyMode::kOff) return;
+  socket.zero_copy_mode = ZeroCopyMode::kOff;
+  log_warning("sending without --zero-copy, because --memory-mib {} leaves no room for the buffers of --threads {}",
+              memory_size.bytes >> 20, thread_count);
+}
+
 void add_websocket_metrics(const WebSocketStatistics& statistics, const std::optional<WebSocketSettings>& settings,
                            MonitorSnapshot& snapshot) {
   snapshot.add_metric("seeder_websocket_sessions", statistics.session_count,
@@ -56,6 +64,8 @@ bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count, c
   host_config.socket.uses_gro = false;  // See ServingThreads. A seeder receives only one stream.
   host_config.socket.uses_timestamps = true;
   host_config.has_receive_queues = true;
+  const int used_thread_count = limit_serving_thread_count(thread_count, config.upload_cap);
+  if (config.memory_size) limit_zero_copy_memory(*config.memory_size, used_thread_count, host_config.socket);
   NodeHost host(process.get_loop(), host_config);
   log_server_socket(*host.get_socket());
 
@@ -64,9 +74,7 @@ bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count, c
   if (websocket) config.websocket_url = websocket->url;
   std::optional<SessionLog> session_log;
   if (!role.session_log.path.empty()) config.session_sink = &session_log.emplace(role.session_log);
-  const int used_thread_count = limit_serving_thread_count(thread_count, config.upload_cap);
-  config.memory_overhead =
-      estimate_memory_overhead(used_thread_count, host_config.socket.zero_copy_mode != ZeroCopyMode::kOff);
+  config.process_size = kSeederProcessSize;
   Seeder seeder(config, host.get_node_output());
   if (used_thread_count < thread_count) {
     log_info("using {} of --threads {}, because --upload-cap-mbps {} is too small to divide further", used_thread_count,

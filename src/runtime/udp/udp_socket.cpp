@@ -78,7 +78,8 @@ UdpSocket::UdpSocket(const SocketConfig& config)
     packet_ring_ = std::make_unique<PacketRing>(config.packet_ring_device);
   } else if (config.zero_copy_mode != ZeroCopyMode::kOff && uses_gso_ &&
              set_option(descriptor, SOL_SOCKET, SO_ZEROCOPY, 1)) {
-    zero_copy_arena_ = std::make_unique<ZeroCopyArena>(descriptor, config.zero_copy_mode);
+    zero_copy_arena_ =
+        std::make_unique<ZeroCopyArena>(descriptor, config.zero_copy_mode, config.zero_copy_generation_capacity);
   }
 }
 

@@ -27,6 +27,7 @@ struct SocketConfig {
   bool reuses_port = false;      // SO_REUSEPORT.
   bool uses_timestamps = false;  // SO_TIMESTAMP, for the `arrival_time` of each Datagram.
   ZeroCopyMode zero_copy_mode = ZeroCopyMode::kOff;
+  std::size_t zero_copy_generation_capacity = PartCopies::kGenerationCapacity;
   // A PACKET_TX_RING on this device saves the UDP and IP layers but copies each burst, so it about equals MSG_ZEROCOPY.
   // It is off because it needs CAP_NET_RAW and bypasses the firewall. Turn it on where it measures faster and the
   // machine needs no output rules, NAT or IPsec. See journal/send-backends.md.

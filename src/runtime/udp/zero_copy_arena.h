@@ -15,8 +15,12 @@ enum class ZeroCopyMode : std::uint8_t { kOff, kAuto, kOn };
 // The memory from which one socket sends by reference. A part is copied into it once, instead of once per viewer.
 class ZeroCopyArena {
  public:
+  // Its memory beside the two generations of parts.
+  static constexpr std::size_t kFixedSize = kHugePageSize + MessageSlots::kSlotCount * MessageSlots::kSlotSize;
+
   // `descriptor` has SO_ZEROCOPY, and must stay open.
-  ZeroCopyArena(int descriptor, ZeroCopyMode mode) : descriptor_(descriptor), mode_(mode) {}
+  ZeroCopyArena(int descriptor, ZeroCopyMode mode, std::size_t generation_capacity)
+      : descriptor_(descriptor), mode_(mode), parts_(generation_capacity) {}
 
   // Whether `burst` should and can be sent from the arena. If so, the next two return its contents there.
   [[nodiscard]] bool can_store_burst(const Burst& burst) const;

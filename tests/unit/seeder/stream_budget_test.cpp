@@ -53,10 +53,10 @@ TEST(StreamBudgetTest, StreamThatWouldResumeDisplacesNoOther) {
 }
 
 TEST(StreamBudgetTest, WindowsAndOverheadStayWithinTheMemory) {
-  const StreamBudget budget{DataSize{1000}, {DataSize{400}, 0.5}};
+  const StreamBudget budget{DataSize{1000}, DataSize{600}};
   EXPECT_EQ(budget.compute_max_window_size(), DataSize{400});
   EXPECT_EQ(StreamBudget{DataSize{1000}}.compute_max_window_size(), DataSize{750});
-  EXPECT_EQ((StreamBudget{DataSize{300}, {DataSize{400}}}).compute_max_window_size(), DataSize{});
+  EXPECT_EQ((StreamBudget{DataSize{300}, DataSize{400}}).compute_max_window_size(), DataSize{});
 }
 
 // Whatever the loads, no window remains beyond the limit, and a stream at its admitted rate remains if all such fit.
