@@ -17,6 +17,9 @@ because omitting and reporting is right for both.
 
 **Result.** On seeds 1100001 to 1100300 of `continuity`, scenarios with a repeat fell from 7 to 4, and no other count of violations changed. `copies` is unchanged. All four that remain loop or have filler.
 
+**A regression of the first fix.** One matching segment decided for good, so an encoder that restarted with the same 2 s of color bars lost as much new media as its first run had lasted. An independent test found that
+(`restart_with_same_intro_omits_new_media`). 1.5 s of other bytes after the match now refute it, and the input that has waited is published (`RestartedEncoderWithTheSameIntroLosesNoNewMedia`).
+
 **What remains.** Some limit must stay, because the omission lasts as long as the lag. On a loop, equal bytes are no evidence, and after a restart of all servers the commits are gone.
 
 **Cost.** A clip that is sent again within 42 s of an unfinished stream continues where that stopped. Another encoder whose timestamps are 12 to 42 s behind starts up to 12 s later, and catches up.

@@ -61,8 +61,8 @@ std::optional<bool> detect_very_late_copy(const SuccessionContext& context, cons
   const Duration interval = last->get_ingest_time() - record.get_expected_time() - newest.duration;
   if (const Duration lag = interval - *step; lag <= kUnknownLag.max || lag > kMaxComparedLag) return false;
 
-  bool is_compared = false;
-  Duration known_duration{};  // From the start of the oldest usable commit to the end of `newest`.
+  Duration different_duration{};  // Of the commits whose timestamps the input has with other bytes.
+  Duration known_duration{};      // From the start of the oldest usable commit to the end of `newest`.
   for (auto entry = std::make_reverse_iterator(records.upper_bound(newest.descriptor.segment)); entry != records.rend();
        ++entry) {
     const Commit& commit = entry->second.commit;
@@ -73,10 +73,12 @@ std::optional<bool> detect_very_late_copy(const SuccessionContext& context, cons
         abs(compute_timestamp_step(commit, newest.end_timestamp, distance).value()) > kDatingTolerance)
       break;
     if (has_segment_at_its_timestamp(context, commit)) return true;
-    is_compared |= would_have_segment(context.buffer, commit);
+    if (would_have_segment(context.buffer, commit)) different_duration += commit.duration;
+    // Two runs of an encoder may begin with the same pictures.
+    if (different_duration >= kMinDivergedDuration) return false;
     known_duration = distance + commit.duration;
   }
-  if (is_compared || context.buffer.has_ended() || *step >= 0s) return false;
+  if (different_duration > 0s || context.buffer.has_ended() || *step >= 0s) return false;
   // The mirror may still be fetching the commits of the window.
   if (context.now < predecessor.max_end_time + kHistoryTimeout) return std::nullopt;
   // An encoder that has started since then does not wait for commits that are older than the window.

@@ -12,8 +12,6 @@ using Evidence = FeedLock::Evidence;
 
 // Above the seeders' window at the shortest segment duration, so that a lock outlasts a return after an outage.
 constexpr std::size_t kMaxRecordCount = 512;
-// Less different media may be an undetected loss on either path.
-constexpr Duration kMinDivergedDuration = 1500ms;
 
 }  // namespace
 

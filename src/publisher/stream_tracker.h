@@ -14,6 +14,8 @@ namespace braidcast {
 
 // The mirror has fetched the commits of the window within this time, and the seeders have sent their final commits.
 inline constexpr Duration kHistoryTimeout = 1s;
+// Less different media may be an undetected loss on either path.
+inline constexpr Duration kMinDivergedDuration = 1500ms;
 
 struct InputFile {
   std::uint64_t fingerprint = 0;  // Not 0.

@@ -909,6 +909,21 @@ TEST(SuccessionTest, CopyThatIsUpTo40SecondsLateRepeatsNothing) {
   }
 }
 
+TEST(SuccessionTest, RestartedEncoderWithTheSameIntroLosesNoNewMedia) {
+  for (const Duration time : {17'500ms, 24'500ms}) {
+    for (const Duration intro_duration : {2s, 8s}) {
+      const SuccessionResult result = simulate_succession({{{.kill_time = time, .input_duration = 30s},
+                                                            {.start_time = time,
+                                                             .lag = time + 1s,
+                                                             .input_duration = 30s,
+                                                             .encoder = 1,
+                                                             .intro_duration = intro_duration}},
+                                                           time + 40s});
+      EXPECT_EQ(sum_played_duration(result, 1), 30s - intro_duration) << result.log;
+    }
+  }
+}
+
 TEST(SuccessionTest, VeryLateCopyReturnsTheStreamToAPrimaryThatRecovers) {
   const SuccessionResult result =
       simulate_succession({{{.disconnect_time = 30'500ms, .reconnect_time = 31'500ms, .input_duration = 40s},
