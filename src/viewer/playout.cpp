@@ -178,6 +178,10 @@ void Playout::start_timeline(TimePoint now) {
   // A later start would pass over the end of the stream that a full pool has kept this viewer from playing.
   if (const std::optional<SegmentNumber> end = start_selector_.find_missed_end(); end && !outlives_stream_)
     first_segment = std::min(first_segment.value_or(*end), *end);
+  // So would one after an outage that has lasted for all of an awaited stream.
+  if (first_segment > announced_end_.last_segment && announced_end_.last_segment == newest.segment &&
+      start_selector_.find_awaited_origin(now, newest))
+    first_segment = announced_end_.last_segment;
   if (!first_segment) return;
   timeline_.start_timeline(now, *first_segment);
   if (releases_early_ && !reporter_.is_resuming()) preroll_.start_preroll(now);

@@ -98,6 +98,25 @@ TEST_P(StreamBoundaryTest, WaitingViewerReportsTheStartThatALongOutageHasCost) {
   }
 }
 
+TEST_P(StreamBoundaryTest, WaitingViewerReportsAStreamThatItHasMissedWhole) {
+  int port = kViewerPort;
+  for (const Duration return_delay : {1s, 3s, 7s, 40s}) {
+    SCOPED_TRACE(return_delay / 1s);
+    watch_stream(++port);
+    advance_time(6500ms);
+    set_links(port, true);
+    publish_stream(static_cast<char>('a' + port - kViewerPort));
+    advance_time(8s);
+    end_input(kPublisherPort);
+    advance_time(500ms + return_delay);
+    set_links(port, false);
+    advance_time(8s);
+    const Observations& viewer = get_observations(port);
+    EXPECT_EQ(viewer.exit_error, "");
+    EXPECT_EQ(1s * std::ssize(viewer.played_labels) + viewer.skipped_duration, 8s);
+  }
+}
+
 TEST_P(StreamBoundaryTest, SeederThatLacksARunningStreamDoesNotMakeAJoinAWait) {
   publish_stream('a');
   advance_time(20s);
