@@ -8,7 +8,7 @@ Found by independent tests (`refused_streams_exceed_the_memory_limit` and `admit
 The default stream and the process's own memory were not counted.
 
 **Fix.** A refused stream resumes only when the rate that peers report fits. Whatever the rates say, the seeder counts the media that it receives against the room that was left at its last
-check, and stops the stream with the largest excess when the windows reach their limit. That limit leaves room for the process, and the zero-copy arenas are sized to what remains. The scripts now peak at under 30 and at about 210 MiB.
+check, and stops the stream with the largest excess when the windows reach their limit. That limit leaves room for the process, and the zero-copy arenas are sized to what remains. The scripts now peak at 55 and 211 MiB.
 
 **Cost.** A seeder with under 50 MiB admits less than before, and one with 20 MiB nothing. The default stream can be stopped on a seeder that it does not fit. Sessions are still not counted.
 

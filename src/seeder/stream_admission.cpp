@@ -25,12 +25,16 @@ void StreamAdmission::add_measurement(TimePoint now, const StreamMeasurement& me
   if (measurement.rate == DataRate{}) {
     media_start_time_ = spare_start_time_ = kNever;
     // The next stream under its name is a new one.
-    if (measurement.has_ended) *this = {};
+    if (measurement.has_ended) {
+      *this = {};
+      has_expired_ = true;
+    }
     // A pause of the encoder keeps the reservation.
     rate_ = is_dormant ? DataRate{} : std::min(rate_, admitted_rate_);
     return;
   }
   is_measured_ = true;
+  has_expired_ = false;
   media_start_time_ = std::min(media_start_time_, now);
   if (admitted_rate_ == DataRate{} || has_reliable_rate(now)) rate_ = measurement.rate;
   if (admitted_rate_ == DataRate{} && measurement.newest_segment) observe_initial_rate(*measurement.newest_segment);
@@ -64,7 +68,7 @@ void StreamAdmission::add_report(TimePoint now, const Endpoint& peer, const Stre
   }
   // A rise is admitted by each seeder for itself, so a seeder with a rate of its own keeps it.
   const bool has_own_rate = is_measured_ && admitted_rate_ > DataRate{};
-  if (has_own_rate || (report.admitted_rate == DataRate{} && !is_refused())) return;
+  if (has_own_rate || has_expired_ || (report.admitted_rate == DataRate{} && !is_refused())) return;
   if (!is_measured_) rate_ = report.rate;
   admitted_rate_ = report.admitted_rate;
   is_new_ = is_new_ && admitted_rate_ == DataRate{};
@@ -73,7 +77,7 @@ void StreamAdmission::add_report(TimePoint now, const Endpoint& peer, const Stre
 void StreamAdmission::refuse_stream(TimePoint now, LeaseResult reason) {
   refusal_ = reason;
   refusal_time_ = now;
-  is_measured_ = false;
+  is_measured_ = has_expired_ = false;
   first_segment_.reset();
   peak_rate_ = {};
   media_start_time_ = spare_start_time_ = kNever;

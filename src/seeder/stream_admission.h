@@ -56,6 +56,8 @@ class StreamAdmission {
   double copy_ratio_ = 0;
   bool is_new_ = false;       // This seeder saw it start, and it has not been admitted.
   bool is_measured_ = false;  // By the present replica.
+  // The window of an ended stream has emptied, and no other has begun. Peers notice that at different times.
+  bool has_expired_ = false;
   // These two are for a stream without `admitted_rate_`.
   std::optional<SegmentDescriptor> first_segment_;
   DataRate peak_rate_;
