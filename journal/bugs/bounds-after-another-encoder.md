@@ -9,7 +9,7 @@ and less input "contradicted" a declared one.
 
 **Fix.** If nothing of the predecessor's epoch has matched and the timestamps do not fit a copy, the declaration alone decides. Without one, the maximum allows for a lead of 12.75 s.
 
-**Cost.** A takeover between undeclared encoders always has that maximum. The checker now permits it, where it did only for under 16 s of input. One of 600 search scenarios changed.
+**Cost.** A takeover between undeclared encoders always has that maximum. The checker now permits it, where it did only for under 16 s of input. `PunctualAndFasterBackupEncodersHaveEqualInputsAndNeedWideBounds` has the two histories that require it. One of 600 search scenarios changed.
 
 **Not fixed.** A slower undeclared encoder repeats pictures. No bounds describe that, and avoiding it would omit 12 s at every takeover between encoders, where the promise is one keyframe interval.
 

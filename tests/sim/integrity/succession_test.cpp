@@ -965,6 +965,30 @@ TEST(SuccessionTest, BoundsCoverTheUndeclaredDelayOfAnotherEncoder) {
   }
 }
 
+// A backup encoder that is 10 s faster, and was started at an event 10 s later, delivers equal bytes at equal times.
+// Nothing is missing in the first history, and 10 s are in the second.
+TEST(SuccessionTest, PunctualAndFasterBackupEncodersHaveEqualInputsAndNeedWideBounds) {
+  const auto simulate_lead = [](Duration lead) {
+    return simulate_succession({{{.kill_time = 20'500ms, .input_duration = 40s},
+                                 {.start_time = 1s,
+                                  .lag = -lead,
+                                  .input_duration = 40s + lead,
+                                  .encoder = 1,
+                                  .timestamp_offset = 1h - lead,
+                                  .is_standby = true,
+                                  .encoder_start_position = lead}},
+                                28s});
+  };
+  EXPECT_EQ(simulate_lead(0s).commits, simulate_lead(10s).commits);
+  for (const Duration lead : {0s, 10s}) {
+    const SuccessionResult result = simulate_lead(lead);
+    const auto first = std::ranges::find(result.played_frames, 1, [](const auto& each) { return each.frame.encoder; });
+    ASSERT_NE(first, result.played_frames.end());
+    EXPECT_EQ(kFrameDuration * first->frame.index, 20s);
+    expect_bounded_gap(result, lead, 1s + kUnknownLag.max);
+  }
+}
+
 TEST(SuccessionTest, DeclaredDelayOfAnotherEncoderKeepsTheBoundsNarrow) {
   for (const Duration start_time : {-4s, 15s}) {
     const SuccessionResult result = simulate_backup_encoder(start_time, 0s, 0s);

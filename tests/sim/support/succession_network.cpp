@@ -80,8 +80,9 @@ class ScriptedInput {
     if (segment_position_ && (position_ % keyframe_interval_ == 0s || position_ - *segment_position_ == 1s))
       finish_segment(now, publisher);
     segment_position_ = segment_position_.value_or(position_);
-    const SourceFrame frame{position_ < plan_.intro_duration ? 0 : plan_.encoder,
-                            static_cast<std::int32_t>(position_ % plan_.loop_duration / kFrameDuration)};
+    const SourceFrame frame{
+        position_ < plan_.intro_duration ? 0 : plan_.encoder,
+        static_cast<std::int32_t>((position_ - plan_.encoder_start_position) % plan_.loop_duration / kFrameDuration)};
     ByteArray<kFrameSize> packet{0x47, 0x40};
     std::memcpy(&packet[kHeaderSize], &frame, sizeof(frame));
     if (!plan_.flow.empty()) publisher.set_input_transport(true, 0s, plan_.flow);

@@ -39,7 +39,8 @@ struct PublisherPlan {
   bool is_rtp = false;                // Each frame is a numbered packet.
   Duration feed_loss_time = kNoTime;  // The frames are lost until the next time, which must be that of a cut.
   Duration feed_return_time = kNoTime;
-  Duration intro_duration{};  // The first frames are those of encoder 0.
+  Duration encoder_start_position{};  // Its frames state their index from there.
+  Duration intro_duration{};          // The first frames are those of encoder 0.
 };
 
 struct SuccessionPlan {
