@@ -1,7 +1,11 @@
 """`load` never reports a failure as a success."""
 import json
+import subprocess
+
+import pytest
 
 from processes import BRAIDCAST, allocate_address, run_braidcast
+from streams import FFMPEG
 
 
 def test_unstarted_viewers_and_a_publisher_outage_count_as_skipped(deployment, tmp_path, sample_path):
@@ -44,3 +48,20 @@ def test_signal_before_all_viewers_have_joined_fails_the_run(deployment, tmp_pat
     load.wait_for_log("warning")
     load.terminate()
     assert load.wait(30) == 1 and "viewers joined before the end" in load.read_log()
+
+
+@pytest.mark.xfail(reason="a seeder has one session for each 200 kbit/s of its cap, and at least 256", strict=True,
+                   raises=pytest.fail.Exception)
+def test_all_browsers_of_a_small_stream_start_while_the_caps_suffice(deployment, tmp_path):
+    source_path = tmp_path / "small.ts"
+    subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "color=size=64x36:duration=60", "-c:v", "libx264", "-g", "25",
+                    source_path], check=True)
+    deployment.start_seeders(3, "--upload-cap-mbps", 50)
+    deployment.start_publisher(source_path).wait_for_events("published")
+    run_braidcast("load", "--token-file", deployment.token_path, "--seeders", deployment.get_seeder_addresses(),
+                  "--viewers", 400, "--join-rate", 100, "--duration-s", 14, "--browser", "chromium",
+                  "--first-address", "127.1.0.1", "--report", tmp_path / "report", timeout_s=60)
+    unstarted_count = json.loads((tmp_path / "report").read_text())["unstarted_viewers"]
+    assert unstarted_count < 300
+    if unstarted_count > 0:
+        pytest.fail(f"{unstarted_count} of 400 viewers never started")

@@ -2,6 +2,8 @@
 import re
 import signal
 
+import pytest
+
 from feeds import Feed
 from players import start_http_viewer
 from processes import allocate_address, fetch_url, wait_until
@@ -40,3 +42,14 @@ def test_short_segments_stay_byte_exact_through_a_takeover_and_serve_hls_and_an_
         delays_ms = [4000] + [change["live_delay_ms"] for change in changes if change["time_ms"] < ingest_time_ms]
         assert played["sha256"] == published[played["segment"]]["sha256"]
         assert played["time_ms"] - played.get("late_ms", 0) <= ingest_time_ms + delays_ms[-1] + 1
+
+
+@pytest.mark.xfail(reason="seeders fetch too few segments in a round trip", strict=False, raises=pytest.fail.Exception)
+def test_distant_publisher_keeps_up_with_short_segments(deployment, long_sample_path):
+    deployment.start_seeders(4)
+    publisher = deployment.start_publisher(long_sample_path, "--segment-duration-ms", 100, "--emulate-link",
+                                           "rtt_ms=300")
+    events = publisher.wait_for_events("published", 150, timeout_s=60)
+    max_delay_ms = max(event["time_ms"] - event["ingest_time_ms"] for event in events)
+    if max_delay_ms > 2000:
+        pytest.fail(f"a segment was published {max_delay_ms} ms after its first byte")
