@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "publisher/late_copy.h"
+#include "publisher/remuxed_copy.h"
 
 namespace braidcast {
 namespace {
@@ -16,7 +17,7 @@ constexpr Duration kMaxEndWithdrawalDelay = 3s;
 // An input that begins this shortly before an end is too late to continue that stream, so all of it is the next one.
 constexpr Duration kMaxStartOverlap = 1s;
 // Of the compared segments, for a remuxed input to count as a copy.
-constexpr double kMinEqualSizeShare = 0.25;
+constexpr double kMinRemuxedCopyShare = 0.25;
 
 // Whether the run of a live `commit` is shorter than the longest lag. Its regular timestamps then say nothing about the
 // media that a late copy has.
@@ -245,7 +246,7 @@ class Planner {
              (each.location || each.search.has_match() || covers_timestamps(buffer_, each.commit));
     });
     return compared == nullptr || compared->location || compared->search.has_match() ||
-           (context_.tracker.is_input_remuxed() && has_same_segment_sizes());
+           (context_.tracker.is_input_remuxed() && has_remuxed_copies());
   }
 
   [[nodiscard]] bool is_recent(const Commit& commit) const {
@@ -253,9 +254,8 @@ class Planner {
            commit_.descriptor.position - commit.descriptor.position <= 2 * kMaxCopyLag;
   }
 
-  // A remuxed copy has other continuity counters, but the same number of packets between the same timestamps. Another
-  // encoder has that only by chance, and a copy lacks it only where it has interleaved its tracks differently.
-  [[nodiscard]] bool has_same_segment_sizes() const {
+  // A copy's segments differ only where it has interleaved its tracks differently.
+  [[nodiscard]] bool has_remuxed_copies() const {
     int covered_count = 0;
     int equal_count = 0;
     for (const auto& [number, record] : context_.tracker.get_records()) {
@@ -263,10 +263,11 @@ class Planner {
       if (!is_recent(commit) || !covers_timestamps(buffer_, commit)) continue;
       ++covered_count;
       equal_count += std::ranges::any_of(buffer_.get_segments(), [&](const InputSegment& segment) {
-        return segment.end_timestamp == commit.end_timestamp && segment.media.size() == commit.media_size;
+        return segment.end_timestamp == commit.end_timestamp &&
+               is_remuxed_copy(context_.config.digest_key, commit, segment.media);
       });
     }
-    return equal_count >= kMinEqualSizeShare * covered_count;
+    return equal_count >= kMinRemuxedCopyShare * covered_count;
   }
 
   // The media time from the predecessor's end to `segment`, if this input is a copy of its feed.

@@ -49,8 +49,8 @@ FileData FileSource::read_data(Duration timeout) {
   const ssize_t size = kind_ == InputKind::kFile ? pread(file_->get(), buffer_.data(), buffer_.size(), file_offset_)
                                                  : read(file_->get(), buffer_.data(), buffer_.size());
   if (size < 0 && errno != EAGAIN && errno != EINTR) throw UserError("cannot read input {}: {}", name_, format_errno());
-  // After the read, so that it also covers a truncation just before that.
-  if (kind_ == InputKind::kFile && is_format_checked_ && is_shorter()) {
+  // After the read, so that it also covers a change just before that.
+  if (kind_ == InputKind::kFile && is_format_checked_ && has_other_content()) {
     pending_bytes_ = std::move(bytes);
     rewrite_wait_duration_ = 0s;
     return {};
@@ -71,6 +71,15 @@ FileData FileSource::read_data(Duration timeout) {
 bool FileSource::is_shorter() const {
   struct stat status {};
   return fstat(file_->get(), &status) == 0 && std::cmp_less(status.st_size - start_offset_, size_);
+}
+
+// Appending changes the time too, but not the fingerprint.
+bool FileSource::has_other_content() {
+  struct stat status {};
+  if (fstat(file_->get(), &status) != 0) return false;
+  const auto time = std::chrono::seconds(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec);
+  const bool has_changed = std::exchange(change_time_, time) != time;
+  return is_shorter() || (has_changed && compute_fingerprint() != fingerprint_);
 }
 
 // `cp` truncates its destination before it writes the same bytes again.

@@ -29,7 +29,7 @@ class FileSource {
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
   // A digest of the size, and of the first and the last MiB.
   [[nodiscard]] const Sha256Digest& get_fingerprint() const { return fingerprint_; }
-  // Whether a copy has ended early, because the file was truncated and did not get its content back. Thread-safe.
+  // Whether a copy has ended early, because the file was rewritten and did not get its content back. Thread-safe.
   [[nodiscard]] bool is_truncated() const { return *is_truncated_; }
   // Moves to a packet from which a segmenter has found the tables and the cuts by `media_offset`, and returns the
   // offset of that packet. Both offsets count only the bytes of whole packets. Call it before the first read_data.
@@ -38,6 +38,7 @@ class FileSource {
  private:
   [[nodiscard]] Sha256Digest compute_fingerprint() const;
   [[nodiscard]] bool is_shorter() const;  // Than at construction.
+  [[nodiscard]] bool has_other_content();
   FileData wait_for_rewrite(Duration timeout);
   // `offset` counts from start_offset_. Returns fewer bytes at the end of the file.
   [[nodiscard]] Bytes read_range(std::uint64_t offset, std::size_t size) const;
@@ -52,7 +53,8 @@ class FileSource {
   Bytes pending_bytes_;           // Read for the format check, and not yet returned.
   bool is_format_checked_ = false;
   Sha256Digest fingerprint_{};
-  std::optional<Duration> rewrite_wait_duration_;  // Since the file was found shorter.
+  std::chrono::nanoseconds change_time_{};         // Of the file, at the last read.
+  std::optional<Duration> rewrite_wait_duration_;  // Since the file was found changed.
   std::shared_ptr<std::atomic<bool>> is_truncated_ = std::make_shared<std::atomic<bool>>();
 };
 

@@ -254,6 +254,22 @@ TEST(FileSourceTest, ContinuesAfterATruncationOnlyIfTheFileGetsItsContentBack) {
   }
 }
 
+TEST(FileSourceTest, EndsIfTheFileGetsOtherContentBetweenTwoReads) {
+  const Bytes content = read_file_bytes(get_sample_path("gop_1s.ts"));
+  for (const Bytes& new_content : {content, Bytes(content.size())}) {
+    const TemporaryPath file;
+    std::filesystem::copy_file(get_sample_path("gop_1s.ts"), file.path);
+    FileSource source(file.path);
+    Bytes media = source.read_data(1ms).bytes;
+    std::this_thread::sleep_for(20ms);  // File times advance with the kernel's tick.
+    std::ofstream(file.path).write(reinterpret_cast<const char*>(new_content.data()), std::ssize(new_content));
+    for (FileData data; !data.is_end; append_bytes(media, data.bytes)) data = source.read_data(1ms);
+    EXPECT_EQ(source.is_truncated(), new_content != content);
+    EXPECT_EQ(media.size() < content.size(), source.is_truncated());
+    EXPECT_TRUE(std::equal(media.begin(), media.end(), content.begin()));
+  }
+}
+
 TEST(UnpacedInputTest, DeliversAWholeFileAndTheTrailingFillerOfAPipe) {
   const std::string path = get_sample_path("gop_1s.ts");
   EXPECT_TRUE(read_whole_input(path) == read_file_bytes(path));

@@ -247,10 +247,23 @@ TEST_F(StreamTrackerTest, LateCopyThatBeginsInAStillPictureWaitsForItsFirstTimes
   EXPECT_EQ(plan_takeover(commit).offset, 6 * kSegmentSize);
 }
 
-// The input has the stream's timestamps 3 s later, and none of its bytes. The stream stops at 20 s.
-TEST_F(StreamTrackerTest, RemuxedInputIsALateCopyOnlyIfItsSegmentsHaveThePublishedSizes) {
-  for (const auto& [is_remuxed, published_size] :
-       {std::pair(true, kSegmentSize), {true, kSegmentSize + 188}, {false, kSegmentSize}}) {
+// Two table packets and a track, whose continuity counters begin at the given values.
+Bytes make_remuxed_media(std::size_t size, int content, int table_counter, int track_counter) {
+  Bytes media = sample::generate_media(size, content);
+  for (std::size_t index = 0; index * 188 + 4 <= size; ++index) {
+    media[index * 188 + 1] = 0;
+    media[index * 188 + 2] = std::min<std::size_t>(index, 2);
+    media[index * 188 + 3] = 0x10 | (index < 2 ? table_counter : track_counter + index) % 16;
+  }
+  return media;
+}
+
+// The input has the stream's timestamps 3 s later, and other continuity counters. The stream stops at 20 s.
+TEST_F(StreamTrackerTest, RemuxedInputIsALateCopyOnlyIfItsSegmentsHaveThePublishedSizesAndHeads) {
+  for (const auto& [is_remuxed, published_size, first_content] : {std::tuple(true, kSegmentSize, 3),
+                                                                  {true, kSegmentSize, 100},
+                                                                  {true, kSegmentSize + 188, 3},
+                                                                  {false, kSegmentSize, 3}}) {
     InputBuffer buffer{16s};
     StreamTracker tracker{config_, buffer, ranges_};
     tracker.record_input_start(false);
@@ -259,17 +272,17 @@ TEST_F(StreamTrackerTest, RemuxedInputIsALateCopyOnlyIfItsSegmentsHaveThePublish
     Commit commit;
     for (int index = 0; index < 25; ++index) {
       if (index < 20) {
-        commit = make_commit(commit, sample::generate_media(published_size, 100 + index), 1s);
+        commit = make_commit(commit, make_remuxed_media(published_size, first_content + index, 5, 11), 1s);
         commit.end_timestamp = (index + 101) * 90'000;
         tracker.add_commit(commit);
       }
-      buffer.append_media(TimePoint{index * 1s}, sample::generate_media(kSegmentSize, index));
+      buffer.append_media(TimePoint{index * 1s}, make_remuxed_media(kSegmentSize, index, 9, 2));
       now_ = TimePoint{(index + 1) * 1s};
       buffer.finish_segment(now_, {.starts_with_keyframe = true}, 1s, (index + 98) * 90'000);
       tracker.update_locks(now_);
     }
     const Predecessor predecessor{commit, TimePoint{19s}, TimePoint{19s}, TimePoint{20s}};
-    const bool is_copy = is_remuxed && published_size == kSegmentSize;
+    const bool is_copy = is_remuxed && published_size == kSegmentSize && first_content == 3;
     EXPECT_EQ(plan_succession({config_, buffer, tracker, now_}, predecessor).value().offset,
               (is_copy ? 23 : 20) * kSegmentSize);
   }
