@@ -191,7 +191,10 @@ export class LivePlayer {
   /** @param {number} duration 0 returns to the live position. */
   seekBehindLive(duration) {
     const hasEnded = this.#video.ended;
-    if (this.#timeline.end > 0) this.#seekTo(this.#liveEdge - duration);
+    const { end } = this.#timeline;
+    // A player that waits in an outage goes back from its last picture, unless `duration` includes that wait.
+    const countsFromEnd = !this.isReplaying && !this.isPaused && this.#liveEdge - duration > end - MAX_LATENESS;
+    if (end > 0) this.#seekTo((countsFromEnd ? Math.min(this.#liveEdge, end) : this.#liveEdge) - duration);
     // An element pauses at its end, which is not the fan's pause.
     if (hasEnded && this.isReplaying) this.#phase = 'ready';
   }

@@ -7,7 +7,7 @@ import { parsePlaylist } from './hls_playlist.js';
 import { NativeHlsPlayer } from './native_hls_player.js';
 import { describePlayback, describeStreamState, isAccessDenial } from './playback_state.js';
 import { makeTimeoutSignal } from './timeout_signal.js';
-import { ViewerCore } from './viewer_core.js';
+import { findTokenClaims } from './token_keeper.js';
 
 /** @typedef {{state: string, playlist?: Playlist}} PlaylistState */
 
@@ -162,13 +162,10 @@ export class HlsFallback {
    */
   async #listPrefixes(token) {
     if (this.#stream !== undefined) return [this.#stream];
-    try {
-      const { covers_default_stream: coversDefault, prefixes } = ViewerCore.readTokenClaims(await this.#loadModule(), token);
-      return coversDefault ? [''] : prefixes;
-    } catch (error) {
-      if (error instanceof TypeError) throw error; // Of the network.
-      return ['']; // It cannot read the token, which is then for the CDN to judge.
-    }
+    const module = await this.#loadModule().catch((error) => (error instanceof WebAssembly.CompileError ? null : Promise.reject(error)));
+    // A token that it cannot read is for the CDN to judge.
+    const claims = module && findTokenClaims(module, token);
+    return claims && !claims.covers_default_stream ? claims.prefixes : [''];
   }
 
   /** @param {string} token */

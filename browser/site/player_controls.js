@@ -50,6 +50,7 @@ export class PlayerControls {
   #player;
   #fullscreen;
   #timeBehindLive = 0;
+  #isBehind = false;
   #isDragging = false;
 
   /**
@@ -65,7 +66,7 @@ export class PlayerControls {
       ['unmute', ['m'], () => this.#toggleSound()],
       ['pause', [' ', 'k'], () => (video.paused ? video.play().catch(() => {}) : player.pausePlayback())],
       ['back', ['ArrowLeft', 'j'], () => this.#seekBehindLive(this.#timeBehindLive + SKIP_DURATION_S)],
-      ['', ['ArrowRight'], () => this.#seekBehindLive(this.#timeBehindLive - SKIP_DURATION_S)],
+      ['', ['ArrowRight'], () => this.#isBehind && this.#seekBehindLive(this.#timeBehindLive - SKIP_DURATION_S)],
       ['live', ['l'], () => player.returnToLive()],
       ['fullscreen', ['f'], () => this.#fullscreen.toggleFullscreen()],
     ];
@@ -103,7 +104,7 @@ export class PlayerControls {
   /** @param {import('./braidcast.js').PlayerStatus} status */
   renderStatus({ label, delay_s: delay, behind_live_s: timeBehindLive, replay_duration_s: replayDuration, is_replaying: isReplaying }) {
     const { muted, paused } = this.#video;
-    const isBehind = isReplaying || label === 'Paused';
+    const isBehind = this.#isBehind = isReplaying || label === 'Paused';
     this.#timeBehindLive = label !== 'Live' ? timeBehindLive : 0;
     const sliderDuration = isBehind ? timeBehindLive : 0;
     setText(getElement('unmute'), muted ? 'Turn on sound' : 'Mute');

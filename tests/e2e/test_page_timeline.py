@@ -115,6 +115,18 @@ def test_frozen_tab_continues_unless_the_fan_has_paused(site, browser):
     assert browser.read_video_property("paused")
 
 
+def test_player_that_waits_in_an_outage_goes_back_from_its_last_picture(deployment, site, publisher, browser):
+    site.write_config(deployment.get_seeder_addresses())
+    browser.get(site.url + "page.css")
+    browser.execute_async_script(EMBED_SCRIPT, deployment.token_path.read_text().strip())
+    browser.execute_script("player.addEventListener('status', ({ detail }) => (window.latestStatus = detail))")
+    wait_until(lambda: browser.execute_script("return window.latestStatus?.replay_duration_s > 2"), "2 s to replay")
+    publisher.kill()
+    wait_until(lambda: browser.execute_script("return latestStatus.behind_live_s > 3"), "3 s without media")
+    assert browser.execute_script("""player.seekBehindLive(3);
+        return new Promise((done) => player.addEventListener('status', ({ detail }) => done(detail.is_replaying)));""")
+
+
 def test_replay_outlasts_both_changes_of_the_source(deployment, site, long_sample_path, browser):
     site.write_websocket_config(start_seeders_behind_link(deployment, 4), "--hls-url", site.url + "stream.m3u8")
     deployment.start_publisher(long_sample_path)
