@@ -192,6 +192,11 @@ export class HlsFallback {
       if (names) state = 'no_playlist';
       if (names?.length > 0 && !this.#isDestroyed) this.#handlers.handleStreams(names);
     }
+    // An origin of one stream lists none, and serves it in the root.
+    if (state === 'no_stream_list' && (await fetchPlaylist(this.#access, getPlaylistUrl(this.#defaultUrl, ''))).response.ok) {
+      this.#stream = '';
+      state = 'connecting';
+    }
     return { state };
   }
 

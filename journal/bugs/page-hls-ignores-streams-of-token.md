@@ -9,3 +9,6 @@ A new path would have needed a change to every CDN's configuration, and a redire
 for the default stream alone may read it.
 
 **Test.** `test_page_finds_a_live_stream_of_its_token_over_hls` and `CdnOriginStreamsTest.ServesEachStreamOnlyInItsDirectory`.
+
+An independent test (`hls_fallback_ignores_single_stream_origin`) found that this fix broke origins with `--stream`, which list nothing.
+If no prefix gives a list, the page now plays the root's playlist, provided that the CDN serves it.

@@ -14,3 +14,7 @@ only the two references was rejected: the next closure would have brought the le
 **Cost.** A seek into a group of pictures of over 100 MB lacks reference frames until the next keyframe.
 
 **Test.** `test_memory_is_bounded_at_a_high_bitrate`, and two tests in tests/browser/media_timeline_test.js.
+
+**Long run.** `tests/e2e/measure_long_playback.py 41` played 41 minutes of 4 Mbit/s on one busy machine, with 20 replays, 20 pauses, 3 switches
+and 12 renewals in each browser, and no unreported fault of the picture or the sound. All of Chromium's processes took 617 MB in the first
+third and 656 MB in the last, with one step after the first switch. Firefox took 618 and 630 MB. The full 90 minutes were not run.
