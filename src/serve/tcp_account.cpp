@@ -14,10 +14,10 @@ constexpr double kMaxLoss = 0.2;
 constexpr Duration kMaxRtt = 400ms;
 // How long a byte counts as queued beyond its round trip: until it is paced, and until its acknowledgement is noticed.
 constexpr Duration kQueueDelay = 30ms;
-// As durations of a token's committed rates. The first covers the longest round trip, and a connection that has sent
-// nothing for the second has left that much of the cap unused.
-constexpr Duration kMaxQueueDuration = kMaxRtt + 100ms;
+// As durations of a token's committed rates. A connection that has sent nothing for the first has left that much of the
+// cap unused. The second covers a lossy link's retransmissions and its viewer's repeated jobs.
 constexpr Duration kCoveredQueueDuration = 1s;
+constexpr Duration kMaxQueueDuration = 2s;
 // Two bursts, but only a small part of a small cap.
 constexpr DataSize kMaxTolerance{160'000};
 constexpr Duration kMaxToleranceDuration = 50ms;
@@ -42,13 +42,13 @@ void TcpAccount::set_committed_rate(DataRate rate) {
   totals_->committed_rate += rate - std::exchange(committed_rate_, rate);
 }
 
-bool TcpAccount::can_queue_burst() const { return !exceeds_share(kMaxQueueDuration, {}); }
+bool TcpAccount::can_queue_burst() const { return !exceeds_share(compute_queue_limit()); }
 
-bool TcpAccount::can_queue_message() const { return !exceeds_share(kMaxQueueDuration, get_tolerance()); }
+bool TcpAccount::can_queue_message() const { return !exceeds_share(compute_queue_limit() + get_tolerance()); }
 
 bool TcpAccount::must_yield(TimePoint now) const {
   return queued_size_ > DataSize{} && mark_time_ < now - kMaxDeliveryDuration &&
-         exceeds_share(kCoveredQueueDuration, get_tolerance());
+         exceeds_share(totals_->committed_rate * kCoveredQueueDuration + get_tolerance());
 }
 
 void TcpAccount::add_message(std::size_t payload_size, DataSize paced_size) {
@@ -80,9 +80,15 @@ double TcpAccount::compute_overhead_ratio() const {
   return (1 + queue_ratio) / (1 - std::min(loss, kMaxLoss)) * state_.ip_size_ratio - 1;
 }
 
-bool TcpAccount::exceeds_share(Duration queue_duration, DataSize tolerance) const {
-  return output_.get_window().is_congested() &&
-         totals_->queued_size > totals_->committed_rate * queue_duration + tolerance;
+bool TcpAccount::exceeds_share(DataSize share) const {
+  return output_.get_window().is_congested() && totals_->queued_size > share;
+}
+
+// Beyond what its committed rates cover, a token leaves as much headroom as it has queued.
+DataSize TcpAccount::compute_queue_limit() const {
+  const DataRate rate = totals_->committed_rate;
+  return std::max(rate * kCoveredQueueDuration,
+                  std::min(rate * kMaxQueueDuration, output_.get_window().get_headroom()));
 }
 
 DataSize TcpAccount::get_tolerance() const {

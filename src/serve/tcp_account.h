@@ -32,7 +32,7 @@ using TcpLedger = absl::node_hash_map<std::optional<std::uint64_t>, TcpTotals>;
 // Counts one TCP connection against its server's upload cap. Performs no I/O.
 //
 // Queued bytes reserve the cap for as long as the peer leaves them unread. While the CapWindow is congested, a token
-// may therefore queue only what its committed rates pay for, and loses the connections that hold more for long.
+// may therefore queue only in proportion to its committed rates, and loses the connections that hold more for long.
 class TcpAccount {
  public:
   // The arguments must outlive the account.
@@ -67,7 +67,8 @@ class TcpAccount {
   [[nodiscard]] DataSize estimate_ip_size(std::size_t payload_size) const {
     return {static_cast<std::int64_t>(static_cast<double>(payload_size) * state_.ip_size_ratio)};
   }
-  [[nodiscard]] bool exceeds_share(Duration queue_duration, DataSize tolerance) const;
+  [[nodiscard]] bool exceeds_share(DataSize share) const;
+  [[nodiscard]] DataSize compute_queue_limit() const;
   [[nodiscard]] DataSize get_tolerance() const;
   void set_queued_size(DataSize size);
   void join_totals();

@@ -117,6 +117,76 @@ TEST(TcpAccountTest, TokenThatReadsNothingLeavesTheCapToOthersAndLosesItsOldConn
   EXPECT_GT(closed_count, 0);
 }
 
+// The parameter is the number of tokens that 24 viewers share.
+class TcpAccountShareTest : public testing::TestWithParam<int> {
+ protected:
+  static constexpr int kViewerCount = 24;
+
+  TcpAccountShareTest() {
+    output.set_limit(TimePoint{}, kCap);
+    for (int index = 0; index < kViewerCount; ++index)
+      accounts.emplace_back(output, ledger).set_token(index % GetParam());
+  }
+
+  // Queues packets on the accounts in turn, until their tokens' limits or the window stop that.
+  void fill_queues(DataRate total_committed_rate) {
+    for (TcpAccount& account : accounts) account.set_committed_rate(total_committed_rate * (1.0 / kViewerCount));
+    for (int index = 0; index < 10'000 && output.get_window().has_headroom(kMaxIpPacketSize); ++index) {
+      TcpAccount& account = accounts[index % kViewerCount];
+      if (account.can_queue_burst()) account.add_message(kMaxIpPacketSize.bytes, kMaxIpPacketSize);
+    }
+  }
+
+  DiscardingOutput network;
+  PacedOutput output{network};
+  TcpLedger ledger;
+  std::deque<TcpAccount> accounts;
+};
+
+// At 10% loss and a round trip of 300 ms, bytes stay unacknowledged for about 1 s.
+TEST_P(TcpAccountShareTest, LossyViewersAtHalfOfTheCapCanUseAllHeadroom) {
+  output.get_window().add_sent_size(TimePoint{}, kCap * 550ms);
+  fill_queues(kCap * 0.5);
+  EXPECT_LT(output.get_window().get_headroom(), kMaxIpPacketSize);
+}
+
+TEST_P(TcpAccountShareTest, UnreadBytesUnderSmallGrantsLeaveHalfOfTheCap) {
+  fill_queues(kCap * 0.2);
+  EXPECT_GT(output.get_window().get_headroom(), kCap * 450ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(TokenCounts, TcpAccountShareTest, testing::Values(1, 4, 24));
+
+TEST(TcpAccountTest, TokenWithALargeGrantLeavesTheRestOfTheCap) {
+  DiscardingOutput network;
+  PacedOutput output(network);
+  output.set_limit(TimePoint{}, kCap);
+  TcpLedger ledger;
+  TcpAccount account(output, ledger);
+  account.set_committed_rate(kCap * 0.7);
+  for (int count = 0; count < 10'000 && account.can_queue_burst(); ++count)
+    account.add_message(kMaxIpPacketSize.bytes, kMaxIpPacketSize);
+  EXPECT_LE(account.get_queued_size(), kCap * 700ms + kMaxIpPacketSize);
+}
+
+TEST(TcpAccountTest, ViewerWithItsOwnTokenCanQueueRepeatedJobsInACongestedWindow) {
+  DiscardingOutput network;
+  PacedOutput output(network);
+  output.set_limit(TimePoint{}, kCap);
+  TcpLedger ledger;
+  TcpAccount audience(output, ledger);
+  audience.add_message((kCap * 700ms).bytes, {});
+  ASSERT_TRUE(output.get_window().is_congested());
+  constexpr DataRate kCommittedRate = DataRate::from_kbps(200);
+  TcpAccount viewer(output, ledger);
+  viewer.set_token(1);
+  viewer.set_committed_rate(kCommittedRate);
+  viewer.add_message((kCommittedRate * 1500ms).bytes, {});
+  EXPECT_TRUE(viewer.can_queue_burst());
+  viewer.add_message((kCommittedRate * 1s).bytes, {});
+  EXPECT_FALSE(viewer.can_queue_burst());
+}
+
 TEST(TcpAccountTest, QueuedBytesAlsoHoldBackOutputWithoutMedia) {
   DiscardingOutput network;
   PacedOutput output(network);
