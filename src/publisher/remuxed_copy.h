@@ -6,8 +6,8 @@
 
 namespace braidcast {
 
-// Whether `media` has the size and the head of `commit`, apart from its continuity counters, which depend on where its
-// connection began. The size alone proves nothing, because encoders with a constant bitrate all have the same.
+// Whether `media` is that of `commit`, apart from its continuity counters, which depend on where its connection began.
+// Hashes `media` up to 16 times.
 [[nodiscard]] bool is_remuxed_copy(const MacKey& digest_key, const Commit& commit, ByteView media);
 
 }  // namespace braidcast

@@ -53,6 +53,9 @@ class StreamTracker {
     bool is_lag_measured = false;       // So its expected time depends on no other clock.
     LagRange lags = kUnknownLag;        // Those that a copy can have, beyond `known_lag`.
     Duration regular_duration{};        // For how long the known commits of its run have had no timestamp jump.
+    // A cache: the input segment that is_remuxed_copy has last compared, and the result.
+    mutable std::optional<InputOffset> remux_offset;
+    mutable bool has_remuxed_copy = false;
 
     [[nodiscard]] bool is_proven() const { return location && lock->is_exact(); }
     [[nodiscard]] bool is_locked() const { return lock.has_value(); }

@@ -16,8 +16,6 @@ constexpr Duration kMinSwitchGap = 1ms;
 constexpr Duration kMaxEndWithdrawalDelay = 3s;
 // An input that begins this shortly before an end is too late to continue that stream, so all of it is the next one.
 constexpr Duration kMaxStartOverlap = 1s;
-// Of the compared segments, for a remuxed input to count as a copy.
-constexpr double kMinRemuxedCopyShare = 0.25;
 
 // Whether the run of a live `commit` is shorter than the longest lag. Its regular timestamps then say nothing about the
 // media that a late copy has.
@@ -246,7 +244,7 @@ class Planner {
              (each.location || each.search.has_match() || covers_timestamps(buffer_, each.commit));
     });
     return compared == nullptr || compared->location || compared->search.has_match() ||
-           (context_.tracker.is_input_remuxed() && has_remuxed_copies());
+           (context_.tracker.is_input_remuxed() && has_remuxed_copy());
   }
 
   [[nodiscard]] bool is_recent(const Commit& commit) const {
@@ -254,20 +252,16 @@ class Planner {
            commit_.descriptor.position - commit.descriptor.position <= 2 * kMaxCopyLag;
   }
 
-  // A copy's segments differ only where it has interleaved its tracks differently.
-  [[nodiscard]] bool has_remuxed_copies() const {
-    int covered_count = 0;
-    int equal_count = 0;
-    for (const auto& [number, record] : context_.tracker.get_records()) {
-      const Commit& commit = record.commit;
-      if (!is_recent(commit) || !covers_timestamps(buffer_, commit)) continue;
-      ++covered_count;
-      equal_count += std::ranges::any_of(buffer_.get_segments(), [&](const InputSegment& segment) {
-        return segment.end_timestamp == commit.end_timestamp &&
-               is_remuxed_copy(context_.config.digest_key, commit, segment.media);
-      });
-    }
-    return equal_count >= kMinRemuxedCopyShare * covered_count;
+  // One segment suffices, because a copy may have interleaved the tracks of the others differently.
+  [[nodiscard]] bool has_remuxed_copy() const {
+    return context_.tracker.find_record([&](const Record& record) {
+      if (!is_recent(record.commit) || record.commit.end_timestamp == 0) return false;
+      const auto& segments = buffer_.get_segments();
+      const auto segment = std::ranges::find(segments, record.commit.end_timestamp, &InputSegment::end_timestamp);
+      if (segment != segments.end() && std::exchange(record.remux_offset, segment->offset) != segment->offset)
+        record.has_remuxed_copy = is_remuxed_copy(context_.config.digest_key, record.commit, segment->media);
+      return segment != segments.end() && record.has_remuxed_copy;
+    }) != nullptr;
   }
 
   // The media time from the predecessor's end to `segment`, if this input is a copy of its feed.

@@ -153,7 +153,8 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   if (is_viewer && !is_refusal) record_offer(now, *hello, hello_age);
   welcome.hello_age = hello_age;
   welcome.process_id = process_id_;
-  if (hello->claims.role == Claims::Role::kViewer) welcome.certificate = stream_key->certificate;
+  if (hello->claims.role == Claims::Role::kViewer && stream_key != nullptr)
+    welcome.certificate = stream_key->certificate;
   welcome.logs_sessions = session_recorder_.has_sink();
   welcome.site = host_state_.site;
   welcome.pool_tag = host_state_.pool_tag;

@@ -84,6 +84,18 @@ def test_no_confirmed_revocation_is_lost_by_backups_restorations_and_kills(deplo
         assert count_loaded_tokens(deployment, name) == len(confirmed_ids)
 
 
+def test_damaged_file_does_not_replace_the_backup(deployment):
+    start_seeder(deployment, "first", allocate_address())
+    path = find_database(deployment, "first")
+    assert start_command(deployment, BACKUP_COMMAND, path).wait(30) == 0
+    stop_seeders(deployment)
+    content, backup = path.read_bytes(), (deployment.directory / "backup.db").read_bytes()
+    for damaged_content in b"", content[:-4096] + bytes(4096):
+        path.write_bytes(damaged_content)
+        assert start_command(deployment, BACKUP_COMMAND, path).wait(30) != 0
+        assert (deployment.directory / "backup.db").read_bytes() == backup
+
+
 def test_process_that_is_paused_with_the_lock_blocks_no_start_and_no_confirmation(deployment):
     addresses = [allocate_address(), allocate_address()]
     peers = ("--peers", ",".join(addresses))

@@ -247,19 +247,21 @@ TEST_F(StreamTrackerTest, LateCopyThatBeginsInAStillPictureWaitsForItsFirstTimes
   EXPECT_EQ(plan_takeover(commit).offset, 6 * kSegmentSize);
 }
 
-// Two table packets and a track, whose continuity counters begin at the given values.
+// Two table packets and two tracks, whose continuity counters begin at the given values. Only `content` changes the
+// bytes after the head.
 Bytes make_remuxed_media(std::size_t size, int content, int table_counter, int track_counter) {
   Bytes media = sample::generate_media(size, content);
+  std::fill_n(media.begin(), kHeadSize, 0);
   for (std::size_t index = 0; index * 188 + 4 <= size; ++index) {
     media[index * 188 + 1] = 0;
-    media[index * 188 + 2] = std::min<std::size_t>(index, 2);
-    media[index * 188 + 3] = 0x10 | (index < 2 ? table_counter : track_counter + index) % 16;
+    media[index * 188 + 2] = index < 9 ? std::min<std::size_t>(index, 2) : 3;
+    media[index * 188 + 3] = 0x10 | (index < 2 ? table_counter : track_counter * (index < 9 ? 1 : 3) + index) % 16;
   }
   return media;
 }
 
 // The input has the stream's timestamps 3 s later, and other continuity counters. The stream stops at 20 s.
-TEST_F(StreamTrackerTest, RemuxedInputIsALateCopyOnlyIfItsSegmentsHaveThePublishedSizesAndHeads) {
+TEST_F(StreamTrackerTest, RemuxedInputIsALateCopyOnlyIfItHasThePublishedBytes) {
   for (const auto& [is_remuxed, published_size, first_content] : {std::tuple(true, kSegmentSize, 3),
                                                                   {true, kSegmentSize, 100},
                                                                   {true, kSegmentSize + 188, 3},
