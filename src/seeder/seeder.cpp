@@ -150,7 +150,10 @@ void Seeder::process_timeouts(TimePoint now) {
     publish_host_state(now);
     finish_drain(now);
   }
-  if (now >= prober_.get_next_timeout()) prober_.send_train(now, *neighbors_, own_endpoint_);
+  if (now >= prober_.get_next_timeout()) {
+    prober_.send_train(now, *neighbors_, own_endpoint_,
+                       server_.get_replication_backlog(now) != ReplicationBacklog::kNone);
+  }
   while (Replica* replica = replicas_.find_due_replica(now)) {
     replica->process_timeouts(now);
     apply_changes(now, *replica);

@@ -27,12 +27,16 @@ constexpr Duration kLossWindow = 10s;  // A link that drops 3% of its packets lo
 // An overloaded link drops nearly every train, unless a pause first makes room in its queue: here for a packet and a
 // probe at 0.5 Mbit/s. One lost train is more likely random loss, and if pauses do not help, the peers have failed.
 constexpr Duration kMediaPause = 30ms;
+// While copies wait, each pause delays their restoration, and random loss often takes two trains. This suffices from
+// 3 Mbit/s.
+constexpr Duration kFirstMediaPause = 5ms;
 constexpr int kMinPausedLossCount = 2;
 constexpr int kMaxPausedLossCount = 4;
 
 }  // namespace
 
-void UplinkProber::send_train(TimePoint now, std::span<const MemberRecord> members, const Endpoint& own_endpoint) {
+void UplinkProber::send_train(TimePoint now, std::span<const MemberRecord> members, const Endpoint& own_endpoint,
+                              bool has_waiting_copies) {
   std::vector<Endpoint> peers;
   for (const MemberRecord& member : members) {
     if (member.endpoint != own_endpoint) peers.push_back(member.endpoint);
@@ -74,7 +78,8 @@ void UplinkProber::send_train(TimePoint now, std::span<const MemberRecord> membe
     messages.push_back({destination, Bytes(message.begin(), message.end())});
     if (index > 0) train.size += DataSize{std::ssize(message)} + destination.get_header_size();
   }
-  output_.queue_train(pauses_media_ ? now + kMediaPause : now, std::move(messages));
+  const Duration pause = has_waiting_copies && lost_count_ == kMinPausedLossCount ? kFirstMediaPause : kMediaPause;
+  output_.queue_train(pauses_media_ ? now + pause : now, std::move(messages));
   charge_budget(now, size + kMinProbeSize * 2);
   schedule_train(now + kAnswerTimeout);
 }

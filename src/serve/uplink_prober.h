@@ -25,7 +25,8 @@ class UplinkProber {
         estimator_(upload_cap) {}
 
   // Requires get_next_timeout <= `now`. Sends nothing unless two of `members` are other seeders.
-  void send_train(TimePoint now, std::span<const MemberRecord> members, const Endpoint& own_endpoint);
+  void send_train(TimePoint now, std::span<const MemberRecord> members, const Endpoint& own_endpoint,
+                  bool has_waiting_copies = false);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_train_time_; }
   // Answers a peer's probe, or takes the answer to one of its own. Requires an authentic `probe`.
   void receive_probe(TimePoint now, const Datagram& datagram, const UplinkProbe& probe);
