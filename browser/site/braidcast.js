@@ -62,6 +62,9 @@ export class BraidcastPlayer extends EventTarget {
   #moduleLoader = new ModuleLoader();
   #tokens;
   #viewerToken = ''; // It differs from the token in use while only the CDN has accepted that.
+  #queuedRenewalCount = 0; // Calls of renewToken that wait for the module.
+  /** @type {string | undefined} */
+  #deferredStream; // The argument of a switchStream that needs the pending token.
   #isStreamAutomatic;
   /** @type {AudioPreference} */
   #audioPreference;
@@ -85,7 +88,7 @@ export class BraidcastPlayer extends EventTarget {
     if (typeof token !== 'string') throw new TypeError(`token has the type ${typeof token}; expected string`);
     this.#audioPreference = { language: audioLanguage };
     this.#tokens = new TokenKeeper(token, fetchToken, {
-      handleToken: (nextToken) => this.renewToken(nextToken),
+      handleToken: (nextToken) => this.#mayRenewAutomatically && this.renewToken(nextToken),
       handleError: (error) => this.#dispatchDetail('renewal', { error }),
     });
     this.#statusTimer = setInterval(() => this.#reportStatus(), STATUS_INTERVAL_MS);
@@ -161,18 +164,42 @@ export class BraidcastPlayer extends EventTarget {
 
   /** @param {string} name */
   switchStream(name) {
+    const needsNextToken = this.#isRenewing && this.#status.state !== 'failed' && !this.#coversStream(this.token, name);
+    this.#deferredStream = needsNextToken ? name : undefined;
+    if (needsNextToken) return;
     this.#isStreamAutomatic = false;
     this.#selectStream(name);
   }
 
   /** @param {string} token */
   renewToken(token) {
-    this.#moduleLoader.loadModule().then((module) => this.#beginRenewal(module, `${token}`))
-      .catch(({ message }) => this.#dispatchDetail('renewal', { error: message }));
+    ++this.#queuedRenewalCount;
+    this.#moduleLoader.loadModule().finally(() => --this.#queuedRenewalCount)
+      .then((module) => this.#beginRenewal(module, `${token}`))
+      .catch(({ message }) => this.#reportRenewal(message));
   }
 
   get #isDestroyed() {
     return this.#listeners.isRemoved;
+  }
+
+  get #isRenewing() {
+    return this.#queuedRenewalCount > 0 || this.#tokens.nextToken !== undefined;
+  }
+
+  // A renewal restarts a stopped viewer. After a stop by the viewer limit, that would displace the fan's current viewer.
+  get #mayRenewAutomatically() {
+    return !this.#isDestroyed && (this.#status.state !== 'failed' || this.#tokens.hasExpired);
+  }
+
+  /**
+   * Returns false until the module has loaded.
+   * @param {string} token
+   * @param {string} name
+   */
+  #coversStream(token, name) {
+    const { module } = this.#moduleLoader;
+    return Boolean(module && findTokenClaims(module, token, name));
   }
 
   /** @param {string | undefined} name */
@@ -188,7 +215,9 @@ export class BraidcastPlayer extends EventTarget {
   #selectStream(name) {
     if (name === this.#options.stream || this.#isDestroyed) return;
     this.#resetStream(name);
-    if (this.#status.state === 'failed') this.#startViewer();
+    const hasStaleToken = this.#worker && !this.#coversStream(this.#viewerToken, name) && this.#coversStream(this.token, name);
+    if (hasStaleToken) this.#stopViewer();
+    if (hasStaleToken || this.#status.state === 'failed') this.#startViewer();
     else if (this.#postCommand('switchStream', name)) ++this.#switchCount;
     if (this.#worker) this.#status.state = 'connecting';
     this.#attachSource();
@@ -234,6 +263,17 @@ export class BraidcastPlayer extends EventTarget {
     this.#fallback?.verifyToken(undefined);
     if (!error) this.#fallback?.setToken(token);
     if (needsStream) this.#selectStream(''); // The viewer has been waiting for a named one.
+    this.#reportRenewal(error);
+  }
+
+  /**
+   * Cancels a deferred switch that needs a refused token.
+   * @param {string} error
+   */
+  #reportRenewal(error) {
+    const name = this.#deferredStream;
+    this.#deferredStream = undefined;
+    if (name !== undefined && (!error || this.#isRenewing || this.#coversStream(this.token, name))) this.switchStream(name);
     this.#dispatchDetail('renewal', { error });
   }
 
@@ -411,7 +451,7 @@ export class BraidcastPlayer extends EventTarget {
     const programTimeMs = player?.isPlaying ? player.programTimeMs : null;
     if (programTimeMs !== null) this.#dispatchDetail('programtime', { program_time_ms: programTimeMs, position_s: this.#video.currentTime });
     const streamTimeMs = programTimeMs && programTimeMs + 1000 * (player.delay ?? player.timeBehindLive);
-    if (!this.#isDestroyed) this.#tokens.checkExpiry(this.#moduleLoader.module, streamTimeMs, Boolean(this.#fallback?.hasTokenExpired));
+    if (this.#mayRenewAutomatically) this.#tokens.checkExpiry(this.#moduleLoader.module, streamTimeMs, Boolean(this.#fallback?.hasTokenExpired));
   }
 
   /** @returns {PlaybackDescription} */
@@ -442,7 +482,7 @@ export class BraidcastPlayer extends EventTarget {
     const options = { defaultUrl, stream, token: this.token, loadModule: () => this.#moduleLoader.loadModule() };
     return new HlsFallback(this.#video, this.#livePlayer, options, {
       handleStreams: (liveNames) => this.#selectFirstStream(liveNames),
-      handleRenewal: (token, error) => this.#finishRenewal(token, error || (this.#tokens.hasNextTokenExpired ? 'the new token has expired' : '')),
+      handleRenewal: async (token, error) => this.#finishRenewal(token, error || (await this.#tokens.hasNextTokenExpired() ? 'the new token has expired' : '')),
       releaseElement: () => {
         this.#livePlayer.destroy(true);
         this.#startLivePlayer();

@@ -15,6 +15,7 @@ export class ServerClock {
   #deviceOriginMs = NaN; // Date.now less performance.now, at the latest answer.
   #requestTime = -Infinity; // The earliest for the next.
   #hasTried = false;
+  #latestRequest = Promise.resolve();
 
   /** @param {URL} url Of any file on the page's origin. */
   constructor(url) {
@@ -27,10 +28,20 @@ export class ServerClock {
    */
   readTimeMs(streamTimeMs) {
     if (!(Math.abs(Date.now() - performance.now() - this.#deviceOriginMs) < MAX_STEP_MS)) {
-      if (performance.now() >= this.#requestTime) this.#requestDate();
+      if (performance.now() >= this.#requestTime) this.#latestRequest = this.#requestDate();
       if (streamTimeMs !== null) this.#offsetMs = streamTimeMs - Date.now();
     }
     return this.#hasTried ? Date.now() + this.#offsetMs : NaN;
+  }
+
+  /**
+   * Like readTimeMs, but it waits for a pending request, and so never resolves to NaN.
+   * @param {number | null} streamTimeMs
+   */
+  async fetchTimeMs(streamTimeMs) {
+    this.readTimeMs(streamTimeMs);
+    await this.#latestRequest;
+    return Date.now() + this.#offsetMs;
   }
 
   async #requestDate() {

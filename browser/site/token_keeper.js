@@ -26,6 +26,8 @@ export class TokenKeeper {
   /** @type {{token: string, claims: TokenClaims} | null} */
   #next = null;
   #renewer;
+  /** @type {number | null} */
+  #streamTimeMs = null;
   #serverClock = new ServerClock(new URL('./viewer.wasm', import.meta.url));
 
   /**
@@ -48,8 +50,9 @@ export class TokenKeeper {
   }
 
   // A CDN that checks no links accepts an expired token too.
-  get hasNextTokenExpired() {
-    return this.#next?.claims.expiry_s > 0 && 1000 * this.#next.claims.expiry_s <= this.#serverClock.readTimeMs(null);
+  async hasNextTokenExpired() {
+    const expiryTimeMs = 1000 * this.#next?.claims.expiry_s;
+    return expiryTimeMs > 0 && expiryTimeMs <= await this.#serverClock.fetchTimeMs(this.#streamTimeMs);
   }
 
   /**
@@ -78,6 +81,7 @@ export class TokenKeeper {
    * @param {boolean} hasExpiredAtCdn
    */
   checkExpiry(module, streamTimeMs, hasExpiredAtCdn) {
+    this.#streamTimeMs = streamTimeMs;
     this.#renewer?.checkToken(performance.now(), {
       unixTimeMs: this.#serverClock.readTimeMs(streamTimeMs),
       expiryTimeMs: module && 1000 * this.#readClaims(module)?.expiry_s,

@@ -1,7 +1,9 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { ServerClock } from '../../browser/site/server_clock.js';
+import { TokenKeeper } from '../../browser/site/token_keeper.js';
 import { TokenRenewer } from '../../browser/site/token_renewer.js';
+import { ViewerCore } from '../../browser/site/viewer_core.js';
 
 const HOUR_MS = 3600_000;
 
@@ -35,5 +37,16 @@ test("the date is the web server's, or else the stream's", async (context) => {
     await new Promise(setImmediate);
     clock.readTimeMs(Date.now() + 5 * HOUR_MS);
     assert.equal(Math.round((clock.readTimeMs(null) - Date.now()) / HOUR_MS), expectedHours);
+  }
+});
+
+test("without fetchToken, the next token's expiry is compared with the web server's date", async (context) => {
+  const headers = { Date: new Date(Date.now() + 2 * HOUR_MS).toUTCString() };
+  context.mock.method(globalThis, 'fetch', async () => new Response(null, { headers }));
+  context.mock.method(ViewerCore, 'readTokenClaims', (module, token) => ({ expiry_s: Number(token) }));
+  for (const [expiryTimeMs, expected] of [[Date.now() + HOUR_MS, true], [Date.now() + 3 * HOUR_MS, false], [0, false]]) {
+    const keeper = new TokenKeeper('0', undefined, {});
+    keeper.beginRenewal(null, `${expiryTimeMs / 1000}`, {});
+    assert.equal(await keeper.hasNextTokenExpired(), expected);
   }
 });

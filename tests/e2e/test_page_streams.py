@@ -5,7 +5,7 @@ from selenium.webdriver.support.select import Select
 
 from broadcast_clip import write_broadcast_clip
 from browser_site import start_websocket_seeder
-from processes import allocate_address, run_braidcast, wait_until
+from processes import BRAIDCAST, allocate_address, run_braidcast, wait_until
 from streams import FFMPEG, make_encoder_command
 from test_named_streams import create_stream_key, publish_stream
 from test_page_states import EMBED_SCRIPT, FAIL_SCRIPT
@@ -127,3 +127,55 @@ def test_renewal_outlasts_the_first_token_and_a_damaged_one_changes_nothing(depl
     assert browser.execute_script("return player.token") == token
     assert renew_token(issue_token_text(deployment)) == ""
     wait_until(lambda: browser.read_video_property("played.length"), "playback")
+
+
+def test_switch_waits_for_the_pending_token_that_it_needs(deployment, site, browser):
+    def renew_and_switch(token):
+        return browser.execute_async_script("""
+            player.addEventListener('renewal', ({ detail }) => arguments[1](detail.error), { once: true });
+            player.renewToken(arguments[0]);
+            player.switchStream('cup/final');""", token)
+
+    expired_token = issue_token_text(deployment, "--streams", "league,cup", "--expires-in-s", 1)
+    first_address = allocate_address()
+    for address in first_address, allocate_address(), allocate_address():
+        deployment.start_seeder("--peers", first_address, address=address)
+    start_streams(deployment)
+    site.write_config(deployment.get_seeder_addresses())
+    browser.get(site.url + "page.css")
+    browser.execute_async_script(EMBED_SCRIPT, issue_token_text(deployment, "--streams", "league"))
+    browser.execute_script("""
+        window.errors = [];
+        for (const target of [window, player]) {
+          target.addEventListener('error', (event) => errors.push(event.message ?? event.detail.message));
+        }""")
+    assert "expired" in renew_and_switch(expired_token)
+    assert browser.read_video_property("videoWidth") in (WIDTHS["league/a"], WIDTHS["league/b"])
+    assert renew_and_switch(issue_token_text(deployment, "--streams", "league,cup")) == ""
+    wait_until(lambda: browser.read_video_property("videoWidth") == WIDTHS["cup/final"], "the picture of cup/final")
+    assert browser.execute_script("return errors") == []
+
+
+def test_player_stopped_by_the_viewer_limit_fetches_no_token(deployment, site, publisher, browser):
+    site.write_config(deployment.get_seeder_addresses())
+    browser.get(site.url + "page.css")
+    token = issue_token_text(deployment, "--max-viewers", 1, "--expires-in-s", 3600)
+    browser.execute_script("window.requestCount = 0")
+    browser.execute_async_script(
+        EMBED_SCRIPT.replace("config, lastFrame", "config, fetchToken: async () => (++requestCount, token)"), token)
+    browser.execute_script("player.addEventListener('error', ({ detail }) => (window.stopMessage = detail.message))")
+    token_path = deployment.directory / "second_device.token"
+    token_path.write_text(token)
+    deployment.start_process("second_device", [
+        BRAIDCAST, "watch", "--token-file", token_path, "--seeders", deployment.get_seeder_addresses(),
+        "--output", deployment.directory / "second_device.ts"])
+    wait_until(lambda: browser.execute_script("return window.stopMessage"), "the player's error", 60)
+    assert "more viewers" in browser.execute_script("return stopMessage")
+    # Both clocks advance to the token's last minute.
+    assert browser.execute_async_script("""
+        for (const clock of [Date, performance]) {
+          const readTime = clock.now.bind(clock);
+          clock.now = () => readTime() + 3550_000;
+        }
+        let statusCount = 0;
+        player.addEventListener('status', () => ++statusCount === 5 && arguments[0](requestCount));""") == 0
