@@ -407,7 +407,8 @@ export class LivePlayer {
     const [position, hasPlayed] = [this.#position, this.#progressTime > -Infinity];
     if (!this.#writer) this.#resumePlayback();
     else if (this.#phase !== 'started') this.#startWhenDue();
-    else if (!this.isPaused) this.#followLivePosition();
+    else if (this.isPaused) this.#stallTime = Infinity;
+    else this.#followLivePosition();
     if (!this.#awaitsLivePosition) this.#writer?.writeSamples();
     // These come last, since a listener may destroy this player.
     if (hasPlayed && this.#position > position + MIN_REPORTED_JUMP) this.#handleJump(this.#position, this.#position - position);

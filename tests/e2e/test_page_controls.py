@@ -213,3 +213,25 @@ def test_session_log_has_a_stall_of_the_element_but_not_a_pause(deployment, site
     stall_durations_ms = wait_until(
         lambda: re.findall(r'"stall_ms": ?(\d+)', "".join(path.read_text() for path in log_paths)), "a stall's record")
     assert 1400 < max(map(int, stall_durations_ms)) < 3500
+
+
+def test_long_pause_is_no_playback_failure(deployment, site, publisher, browser):
+    site.write_config(deployment.get_seeder_addresses())
+    browser.get(site.url + "page.css")
+    browser.execute_async_script(EMBED_SCRIPT, issue_token_text(deployment))
+    # The stall timer runs only while over 1 s of media is buffered, as in a replay.
+    wait_until(lambda: browser.execute_script("return events.length") > 4, "5 segments")
+    browser.execute_script("player.seekBehindLive(3)")
+    wait_until(lambda: not browser.read_video_property("seeking"), "the end of the seek")
+    # At the rate 0, the first control step after play() finds the position unchanged.
+    assert browser.execute_async_script("""
+        const video = document.querySelector('video');
+        const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
+        await sleep(500);
+        player.pausePlayback();
+        await sleep(4500);
+        const warnings = [];
+        console.warn = (message) => warnings.push(message);
+        video.addEventListener('play', () => arguments[0](warnings));
+        video.playbackRate = 0;
+        video.play().catch(() => {});""") == []
