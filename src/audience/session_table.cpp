@@ -65,7 +65,7 @@ void SessionTable::add_record(const SessionRecord& record) {
   SessionRecord& newest = shard.periods.try_emplace({report.session_id, report.period}, record).first->second;
   if (get_recency(record) > get_recency(newest)) newest = record;
   if (is_denial(record.end)) {
-    Denial& latest = shard.denials[report.session_id];
+    Denial& latest = shard.denials[{report.session_id, record.token_id}];
     latest = std::max(latest, {std::int64_t{report.age_ms} + record.end_delay_ms, record.end});
   }
 
@@ -78,11 +78,11 @@ void SessionTable::add_record(const SessionRecord& record) {
     earliest = incident;
 }
 
-// A denial ends the session, even if the viewer has then closed its connection to another seeder.
+// A denial of its last token ends the session, even if the viewer has then closed its connection to another seeder.
 void SessionTable::apply_denial(SessionPeriod& last_period) {
   SessionRecord& record = last_period.record;
   const auto& denials = get_shard(record.report.session_id).denials;
-  const auto denial = denials.find(record.report.session_id);
+  const auto denial = denials.find({record.report.session_id, record.token_id});
   if (denial == denials.end() || record.report.age_ms > denial->second.age_ms + kMaxDenialDelayMs) return;
   record.end = denial->second.end;
   last_period.denial_time_ms = last_period.session_start_time_ms + denial->second.age_ms;

@@ -62,7 +62,8 @@ class SessionTable {
     std::mutex mutex;
     absl::flat_hash_map<std::pair<std::uint64_t, std::uint32_t>, SessionRecord> periods;
     absl::flat_hash_map<std::tuple<std::uint64_t, std::uint32_t, std::uint32_t>, Incident> incidents;
-    absl::flat_hash_map<std::uint64_t, Denial> denials;  // The latest of each session.
+    // The latest for each session ID and token ID.
+    absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, Denial> denials;
     std::int64_t first_time_ms = INT64_MAX;
     std::int64_t last_time_ms = 0;
   };

@@ -125,6 +125,17 @@ TEST(AudienceReportTest, DenialEndsASessionOnlyIfThatDidNotContinue) {
   EXPECT_EQ(make_report(records, 1)["fan"]["sessions"].at(0)["end"], "left");
 }
 
+TEST(AudienceReportTest, DenialOfAnEarlierTokenDoesNotEndARenewedSession) {
+  for (const ConnectionEnd denial : {ConnectionEnd::kRevokedToken, ConnectionEnd::kExpiredToken}) {
+    std::vector<SessionRecord> records{make_record(1, 0, 60), make_record(1, 0, 62)};
+    records[0].end = denial;
+    records[1].token_id = 2;
+    records[1].report.period = 1;
+    records[1].report.is_final = true;
+    EXPECT_EQ(make_report(records, 2)["fan"]["sessions"].at(0)["end"], "left");
+  }
+}
+
 TEST(AudienceReportTest, DeviceIsTheCauseOnlyForAReasonOfTheDevice) {
   for (const auto& [reason, cause] : {std::pair("late", "unknown"), std::pair("", "unknown"),
                                       std::pair("suspended", "device"), std::pair("player_stalled", "device")}) {
