@@ -86,13 +86,14 @@ std::string get_input_text() { return {input.begin(), input.end()}; }
 }
 
 // The input is a JSON object with a `token` and the `stream` that the fan requests. Posts the credential, which is for
-// all streams of the token, as a message. It needs no viewer.
+// all streams of the token, as a message. It has no scope proofs if `stream` is null. It needs no viewer.
 [[clang::export_name("deriveCdnCredential")]] void post_cdn_credential(double expiry_unix_s) {
   const Json arguments = Json::parse(input);
   ViewerToken token = parse_viewer_token(arguments.at("token").get<std::string>());
+  const CdnCredential credential = derive_cdn_credential(token.credential, static_cast<std::uint64_t>(expiry_unix_s));
+  if (arguments.at("stream").is_null()) return post_json({{"message", format_cdn_credential({credential})}});
   const auto stream_name = arguments.at("stream").get<std::string>();
   if (token.credential.claims.covers_stream(stream_name)) token = select_stream(token, stream_name);
-  const CdnCredential credential = derive_cdn_credential(token.credential, static_cast<std::uint64_t>(expiry_unix_s));
   post_json({{"message", format_cdn_credential(add_scope_proofs(credential, token))}});
 }
 

@@ -25,6 +25,6 @@ take the credential as never expiring. The other direction cannot work at all: a
 ## Cost
 
 - A credential grows by 18 to 146 hex digits. The origin derives a few secrets for each check, which I did not measure.
-- The page, the origins and printed credentials must be upgraded together. Tokens that the publisher key has issued need no proof, and their credentials are unchanged.
+- The page must be upgraded before the origins, and printed credentials with them ([the bug](bugs/origin-upgrade-refused-credentials.md)). Tokens that the publisher key has issued need no proof, and their credentials are unchanged.
 - A credential that was printed without `--stream` is refused by an origin whose token has narrower scopes than the fan's.
 - Whoever has any token for a stream, even a revoked one, and an issuer key for another, can combine the two.

@@ -22,6 +22,9 @@ export class CdnAccess {
   /** @type {WebAssembly.Module | null} */
   #module = null; // Until a CDN asks for credentials it gets none, since it might cache each fan's addresses apart.
   #clockOffsetS = 0;
+  #rootStream = ''; // The stream in the root directory, once an origin has named it.
+  #hasScopeProofs = true; // An origin of 0.4.0 refuses them, and a later one requires them.
+  /** @type {{text: string, stream: string | null, expiryTimeS: number, lifetimeS: number}} */
   #credential = { text: '', stream: '', expiryTimeS: 0, lifetimeS: 0 };
 
   /**
@@ -48,16 +51,25 @@ export class CdnAccess {
    * @param {RequestInit} options
    */
   async fetchPlaylist(playlistUrl, options) {
-    for (let isRepetition = false; ; isRepetition = true) {
+    const refusedStreams = new Set();
+    for (let hasClockOffset = false; ;) {
       const hasCredential = this.#module !== null;
       const url = this.authorizeUrl(playlistUrl);
+      const provenStream = this.#getProvenStream(playlistUrl);
       const response = await fetch(url, options);
-      const challenge = /^Braidcast error=(\w+), time=(\d+)/.exec(response.headers.get('WWW-Authenticate') ?? '');
+      const challenge = /^Braidcast error=(\w+), time=(\d+)(?:, stream="(.*?)")?/.exec(response.headers.get('WWW-Authenticate') ?? '');
       if (response.status !== 401 || !challenge) return { response };
-      const [, error, timeS] = challenge;
+      const [, error, timeS, requiredStream] = challenge;
       if (hasCredential && !this.#credential.text) return { response, denial: 'damaged_token' };
+      if (hasCredential && error === 'invalid_credential') {
+        refusedStreams.add(provenStream);
+        if (requiredStream !== undefined && this.#getDirectory(playlistUrl) === '') this.#rootStream = requiredStream;
+        this.#hasScopeProofs = requiredStream !== undefined || provenStream === null;
+        if (!refusedStreams.has(this.#getProvenStream(playlistUrl))) continue;
+      }
       if (hasCredential && error !== 'expired_credential') return { response, denial: error };
-      if (isRepetition) return { response };
+      if (hasClockOffset) return { response };
+      hasClockOffset = true;
       this.#clockOffsetS = Number(timeS) - Date.now() / 1000;
       this.#credential.expiryTimeS = 0;
       this.#module ??= await this.#loadModule();
@@ -71,9 +83,8 @@ export class CdnAccess {
   authorizeUrl(url, lifetimeS = LIFETIME_S) {
     if (!this.#module) return url;
     const result = new URL(url, location.href);
-    const root = new URL('.', new URL(this.#playlistUrl, location.href));
-    if (result.origin !== root.origin) return url;
-    const stream = result.pathname.slice(root.pathname.length).replace(/(^|\/)(hls\/\d+\.ts|[^/]*)$/, '');
+    if (result.origin !== new URL(this.#playlistUrl, location.href).origin) return url;
+    const stream = this.#getProvenStream(url);
     const timeS = Math.round(Date.now() / 1000 + this.#clockOffsetS);
     const isCurrent = lifetimeS === this.#credential.lifetimeS && this.#credential.expiryTimeS - timeS >= lifetimeS / 2;
     if (!isCurrent || stream !== this.#credential.stream) {
@@ -85,8 +96,25 @@ export class CdnAccess {
   }
 
   /**
+   * Returns the directory of a playlist or a media segment, relative to the root and without a final slash.
+   * @param {string} url
+   */
+  #getDirectory(url) {
+    const root = new URL('.', new URL(this.#playlistUrl, location.href));
+    return new URL(url, location.href).pathname.slice(root.pathname.length).replace(/(^|\/)(hls\/\d+\.ts|[^/]*)$/, '');
+  }
+
+  /**
+   * Returns the stream whose secret the credential for `url` proves, for an origin that lacks the secrets of the token's scopes.
+   * @param {string} url
+   */
+  #getProvenStream(url) {
+    return this.#hasScopeProofs ? this.#getDirectory(url) || this.#rootStream : null;
+  }
+
+  /**
    * Returns an empty string for a damaged token.
-   * @param {string} stream The one whose secret it proves, for an origin that lacks the secrets of the token's scopes.
+   * @param {string | null} stream With null, the credential has no scope proofs.
    * @param {number} expiryTimeS
    */
   #deriveCredential(stream, expiryTimeS) {

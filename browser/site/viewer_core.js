@@ -152,7 +152,7 @@ export class ViewerCore {
 
   /**
    * @param {string} token
-   * @param {string} stream
+   * @param {string | null} stream
    * @param {number} expiryTimeS
    */
   deriveCdnCredential(token, stream, expiryTimeS) {

@@ -72,7 +72,8 @@ std::string format_cdn_credential(const ProvenCdnCredential& proven) {
   MessageBuffer buffer;
   WireWriter writer(buffer);
   write_credential(writer, proven.credential);
-  if (needs_scope_proofs(proven.credential.claims)) {
+  // Without proofs, the text is what an origin of 0.4.0 expects.
+  if (!proven.scope_proofs.empty()) {
     write_count(writer, "scope proof count", proven.scope_proofs.size(), kMaxScopeProofCount);
     for (const auto& proof : proven.scope_proofs) writer.write_bytes(proof);
   }
@@ -87,8 +88,10 @@ std::optional<ProvenCdnCredential> parse_cdn_credential(std::string_view text) {
     return std::nullopt;
   WireReader reader(ByteView(buffer).first(size));
   ProvenCdnCredential proven{read_credential(reader)};
-  if (needs_scope_proofs(proven.credential.claims))
+  if (needs_scope_proofs(proven.credential.claims)) {
     proven.scope_proofs.resize(reader.read_bounded(kMaxScopeProofCount));
+    if (proven.scope_proofs.empty()) return std::nullopt;
+  }
   for (auto& proof : proven.scope_proofs) proof = reader.read_array<sizeof proof>();
   return reader.is_complete() ? std::optional(proven) : std::nullopt;
 }

@@ -113,6 +113,25 @@ def test_page_finds_a_live_stream_of_its_token_over_hls(deployment, site, browse
                "a picture of the league", 60)
 
 
+def test_page_with_a_wide_token_plays_the_root_of_an_origin_with_a_narrow_one(deployment, site, browser):
+    first_address = allocate_address()
+    for address in first_address, allocate_address(), allocate_address():
+        deployment.start_seeder("--peers", first_address, address=address)
+    token_path, issuer_key_path = deployment.directory / "origin.token", deployment.directory / "wide_issuer.key"
+    token_path.write_text(issue_token_text(deployment, "--operator", "--streams", "league/a"))
+    run_braidcast("issuer-key", "--key", deployment.publisher_key_path, "--streams", "*", "--output", issuer_key_path,
+                  check=True)
+    cdn = start_cdn(deployment, lambda *arguments: deployment.start_process("origin", [
+        BRAIDCAST, "watch", "--token-file", token_path, "--seeders", first_address, "--stream", "league/a",
+        *arguments]))
+    start_streams(deployment)
+    site.write_config(allocate_address(), "--hls-url", cdn.url)
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": DEVICE_SCRIPT})
+    token = run_braidcast("token", "--key", issuer_key_path, "--streams", "*", check=True).stdout.strip()
+    browser.get(f"{site.url}#{token}")
+    wait_until(lambda: browser.read_video_property("videoWidth") == WIDTHS["league/a"], "the picture of league/a", 60)
+
+
 def test_other_player_needs_a_current_credential_for_the_playlist_and_its_media(deployment, cdn):
     def make_query(*arguments):
         result = run_braidcast("cdn-credential", "--token-file", deployment.token_path, *arguments, check=True)

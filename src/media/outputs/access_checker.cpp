@@ -52,8 +52,8 @@ void AccessChecker::receive_datagram(const Datagram& datagram) {
   check->outcome = {answer->result == AccessResult::kGranted || is_second_seeder || seeders_.size() == 1,
                     answer->result};
   // The seeders' denial comes first, because it names the cause for an honest fan.
-  if (answer->result == AccessResult::kGranted && !check->has_scope_proof)
-    check->outcome.result = AccessResult::kInvalidCredential;
+  check->outcome.lacks_scope_proof = answer->result == AccessResult::kGranted && !check->has_scope_proof;
+  if (check->outcome.lacks_scope_proof) check->outcome.result = AccessResult::kInvalidCredential;
   if (std::exchange(check->answer_source, datagram.source) != datagram.source) check->query_time = kDistantPast;
 }
 

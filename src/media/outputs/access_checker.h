@@ -16,6 +16,7 @@ class AccessChecker {
   struct Outcome {
     bool is_final = false;
     std::optional<AccessResult> result;  // A final outcome has none if no seeder answered.
+    bool lacks_scope_proof = false;      // The seeders accept the credential, but it proves no secret of the stream.
   };
 
   static constexpr Duration kTimeout = 800ms;
@@ -28,6 +29,7 @@ class AccessChecker {
   // viewer has no senders between two streams.
   void set_seeders(std::vector<Endpoint> seeders);
   [[nodiscard]] bool has_seeders() const { return !seeders_.empty(); }
+  [[nodiscard]] bool covers_stream(std::string_view name) const { return token_.credential.claims.covers_stream(name); }
   // Returns the ID for poll_check.
   std::uint64_t begin_check(TimePoint now, const ProvenCdnCredential& proven, std::string stream_name);
   // Sends the queries that are due. Call it every few milliseconds until the outcome is final.

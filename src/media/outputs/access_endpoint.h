@@ -19,7 +19,7 @@ class AccessEndpoint {
   HttpResponse handle_request(const HttpRequest& request, std::string stream_name);
 
  private:
-  std::optional<HttpResponse> poll_response(std::uint64_t check_id);
+  std::optional<HttpResponse> poll_response(std::uint64_t check_id, const std::string& stream_name);
   void send_query(const Endpoint& seeder, ByteView message) const;
 
   bool has_operator_token_;

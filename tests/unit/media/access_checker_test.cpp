@@ -108,6 +108,17 @@ TEST_F(AccessCheckerTest, RefusesScopesThatTheIssuerKeyLacks) {
   }
 }
 
+// An origin of 0.4.0 accepts no byte after the credential, not even a proof count of 0.
+TEST_F(AccessCheckerTest, CredentialWithoutProofsHasNoProofCount) {
+  const ProvenCdnCredential proven = make_credential();
+  const std::string text = format_cdn_credential(proven);
+  const std::size_t proof_byte_count = 1 + proven.scope_proofs.size() * sizeof(ProvenCdnCredential::ScopeProof);
+  const std::string earlier_text = format_cdn_credential({proven.credential});
+  EXPECT_EQ(earlier_text, text.substr(0, text.size() - 2 * proof_byte_count));
+  EXPECT_FALSE(parse_cdn_credential(earlier_text));
+  EXPECT_FALSE(parse_cdn_credential(earlier_text + "00"));
+}
+
 TEST_F(AccessCheckerTest, RefusesTheDefaultStreamToAnIssuerKeyThatDropsItsScopes) {
   IssuerKey key = derive_issuer_key(kKey, {"cup"});
   key.scopes.clear();

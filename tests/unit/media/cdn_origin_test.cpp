@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "http_client.h"
 #include "player_segments.h"
+#include "protocol/cdn_access.h"
 
 namespace braidcast {
 namespace {
@@ -67,6 +68,8 @@ TEST_F(CdnOriginTest, RefusesAStalePlaylistUnlessTheStreamHasEnded) {
 
 TEST(CdnOriginStreamsTest, ServesEachStreamOnlyInItsDirectory) {
   CdnOrigin origin({"127.0.0.1", 0, {kNewSecret}, [] { return TimePoint{}; }, {}, {"league"}});
+  const ViewerToken token = issue_viewer_token(PublisherKey{}, 1, 0, {"cup"});
+  origin.set_token(token);
   const auto fetch_path = [&](const std::string& path) {
     return fetch_response(origin.get_playlist_url(), {path, {{"Host", "cdn.test"}, {"X-Origin-Secret", kNewSecret}}});
   };
@@ -94,6 +97,9 @@ TEST(CdnOriginStreamsTest, ServesEachStreamOnlyInItsDirectory) {
   EXPECT_THAT(fetch_path("/access?credential=00").body, testing::HasSubstr("directory is missing"));
   EXPECT_EQ(fetch_path("/access?credential=00&directory=/cup/").status, 403);
   EXPECT_EQ(fetch_path("/access?credential=00&directory=/league/a/").status, 401);
+  // The origin's token covers only `cup`.
+  const std::string credential = format_cdn_credential({derive_cdn_credential(token.credential, 1)});
+  EXPECT_EQ(fetch_path("/access?directory=/league/a/&credential=" + credential).status, 403);
   origin.remove_stream("league/a");
   EXPECT_EQ(fetch_path("/league/a/" + media_paths["league/a"]).status, 404);
 }
