@@ -331,14 +331,21 @@ src/testbed/check changed. It wrote the changes to tests/audit itself, so the la
 
 ## Changes for 0.4.1
 
-The author of each fix listed the existing tests and checkers that it changed. A **verdict** is that of a model that did not write the change. An **account** is only the author's.
+The author of each fix listed the existing tests and checkers that it changed. A **verdict** is that of a model that did not write the change, and most reasons beside it are the author's. An **account** is only the author's.
 
 ### Laxer
 
 | what changed | verdict |
 | --- | --- |
-| The checker (break_analysis.cpp, e1a09a73) permits bounds 25.5 s apart after a takeover by another encoder with an undeclared delay, whatever the length of its input. It did only for under 16 s of input. | **Laxer.** The measured maximum rose from 0.8 to 12.8 s. The narrow bound was false for a faster encoder ([the bug](bugs/bounds-after-another-encoder.md)). One of 600 search scenarios needs the change. |
+| The checker (break_analysis.cpp, e1a09a73) permits bounds 25.5 s apart after a takeover by another encoder with an undeclared delay, whatever the length of its input. It did only for under 16 s of input. | **Laxer.** The measured maximum rose from 0.8 to 12.8 s. The narrow bound was false for a faster encoder ([the bug](bugs/bounds-after-another-encoder.md)). One of 600 search scenarios needs the change. `PunctualAndFasterBackupEncodersHaveEqualInputsAndNeedWideBounds` was added after the verdict, and builds the two histories that need it. |
 | `ClipThatIsSentAgainBeyondTheLagOfACopyIsPublished` has a lag of 43 s instead of 13 s, and the second pair of `AmbiguitiesOfTheCheckerGiveTheSameCommits` 44 s instead of 14 s (67303efb). | **Laxer.** Both asserted the 12 s limit, [which is now 42 s](bugs/very-late-copy.md), so a clip that is sent again in between need no longer be published. The checker still excuses every delay over 12 s, and so does not enforce the new limit. |
+| test_rtmp_senders.py, which is new in this release, requires 8 played keyframe intervals instead of 10, and got a timeout of 45 s (68952947). | **Laxer**, and the commit gives no reason. |
+| media_timeline_test.js permits under 13 retries instead of under 10, in a test that is new in this release. | **Laxer.** The change of the behavior was deliberate. |
+| `StreamSwitchTest.SwitchCanFollowARenewalAtOnce` became `SwitchUsesANewTokenOnlyOnceItIsAccepted`. | **Laxer:** it asserts the opposite, since using an unaccepted token was the fault. `test_c_library_lists_switches_and_renews` covers the former guarantee, a switch directly after a renewal. |
+| `SegmenterTest.KeepsEveryByteAndItsLimitsOnDamagedInput` feeds the segmenter directly (68be4963). | **Laxer:** its damage bypasses the loss detector, which now finds it. The test is about a pipe, which has no detector in the product. The seed, input and assertions are the same. |
+| `AccessCheckerTest.RefusesACredentialWithAnyChangedDigit` was weakened, and e1ffd9d9 restored it. | It changes every digit again, but **only of a credential with one scope proof** instead of two, since one intact proof suffices. |
+| The fixture of the WebSocket listener's tests renews its connections (fcd57e89). | **Slightly laxer:** that hides the expiry of idle ones. |
+| `test_stalled_player_costs_reported_skips_and_no_memory` fixes glibc's mmap threshold. | **Slightly laxer.** The limit, workload and timing are the same, but it no longer counts [what the default allocator retains](bugs/stalled-player-test-measured-the-allocator.md). |
 
 ### As strict or stricter, by an independent verdict
 
@@ -347,22 +354,21 @@ The author of each fix listed the existing tests and checkers that it changed. A
 | The audit's known_failures.py no longer expects wide bounds from declared encoders. | Stricter. |
 | `record_held_input` in takeover_test.cpp and video_pause_test.cpp takes `now`. key_replacement_test.cpp moved `accepts_epoch` into its fixture. The fixture of stream_boundary_test.cpp and node_network have additions. | As strict. |
 | Both browser recorders repeat a failed POST, and their servers drop repeats by number. | As strict. The audit's browser scenarios were not run with it. |
+| `LargestRevocationIsNoLargerThanOneWithoutScopes` signs its 128 IDs with the key for all streams. | As strict. The certificate is the same. A key without scopes now takes only 127. |
+| `CreatesNoFileWithoutARevocation` became `CreatesALoadableFileAtItsStart`, and `WaitsAtItsStartForTheLockOfAPausedServer` became `PausedServerTest`. | As strict. Both asserted the fault. With three kinds of lock, the start must still have every committed revocation and no uncommitted page. |
+| `test_revoke_fails_unless_two_servers_have_saved_the_revocation` blocks the state directory with a dangling symlink from before the start. | As strict. The directory now exists after the start. The assertions are the same. |
+| Three tests of webtransport_test.cpp authenticate through `authenticate_session`. `OnlyAuthenticatedRepliesKeepASessionOpen` became `OnlyTheServersCheckKeepsASessionOpen`. | As strict. A reply no longer authenticates. The times and assertions are the same, and the refused session also gets a Status and must still end. |
+| `WebSocketStreamTest.EchoesACloseFrame` became `ClosesWithThePeersValidCodeOrWithAProtocolError`. websocket_fuzzer.cpp also sends the pending control frame. | As strict. The former case is included. The frame is now sent on request. |
+| `FanReportTellsAStreamFaultFromALossyLinkAndARevocation` has its denial 2 s before the last record instead of 100 s. | As strict. It expected `revoked` for a session that went on, which is the fault. The assertions are the same. |
+| The keyboard test of test_page_controls.py has the volume slider in its tab order, and the stream's button before the menus. | As strict. Assertions were only added. |
+| The test of a renumbered network expects one more log line, and `fetch_metrics` rejects a repeated TYPE line. test_page_streams.py and monitoring/alerts_test.yml have more assertions or series. | Stricter. |
+| The RTMP test of simultaneous connections is no longer an expected failure. The tests of idle RTMP connections, damaged tags, a full server and a flood's order were adjusted. | As strict or stricter. |
+| Helpers changed in test_cdn_access.py, test_input_recovery.py, media_timeline_test.js, session_recorder_test.cpp and tcp_account_test.cpp. test_guide.py has the runbook's new port. | As strict. |
 
 ### Without an independent verdict
 
 | what changed | account |
 | --- | --- |
 | `FileAfterALiveFeedPlaysWholeBehindAnUnknownGap` is renamed and expects 21 s instead of 24 s. `FileIsNotSearchedForALiveFeed` is renamed, and its commit is of a later run. | The 24 s included the repeat that is now fixed. |
-| `StreamSwitchTest.SwitchCanFollowARenewalAtOnce` became `SwitchUsesANewTokenOnlyOnceItIsAccepted`. | It asserted the fault. `test_c_library_lists_switches_and_renews` checks a switch directly after an accepted and a refused renewal. |
-| `AccessCheckerTest.RefusesACredentialWithAnyChangedDigit` keeps one of the credential's two scope proofs. | One intact proof suffices. It still changes every digit. |
-| `LargestRevocationIsNoLargerThanOneWithoutScopes` signs its 128 IDs with the key for all streams. | The certificate is the same. A key without scopes now takes only 127. |
-| `CreatesNoFileWithoutARevocation` became `CreatesALoadableFileAtItsStart`, and `WaitsAtItsStartForTheLockOfAPausedServer` became `PausedServerTest`. | Both asserted the fault. With three kinds of lock, the start must still have every committed revocation and no uncommitted page. |
-| `test_revoke_fails_unless_two_servers_have_saved_the_revocation` blocks the state directory with a dangling symlink from before the start. | The directory now exists after the start. The assertions are the same. |
-| `SegmenterTest.KeepsEveryByteAndItsLimitsOnDamagedInput` bypasses the loss detector. | It tests a pipe, which has none in the product, and the detector now finds that damage. The seed, input and assertions are the same. |
-| Three tests of webtransport_test.cpp authenticate through `authenticate_session`. `OnlyAuthenticatedRepliesKeepASessionOpen` became `OnlyTheServersCheckKeepsASessionOpen`. | A reply no longer authenticates. The times and assertions are the same, and the refused session also gets a Status and must still end. |
-| `WebSocketStreamTest.EchoesACloseFrame` became `ClosesWithThePeersValidCodeOrWithAProtocolError`. websocket_fuzzer.cpp also sends the pending control frame. | The former case is included. The frame is now sent on request. |
-| `FanReportTellsAStreamFaultFromALossyLinkAndARevocation` has its denial 2 s before the last record instead of 100 s. | It expected `revoked` for a session that went on, which is the fault. The assertions are the same. |
-| `test_stalled_player_costs_reported_skips_and_no_memory` fixes glibc's mmap threshold. | It [measured the allocator](bugs/stalled-player-test-measured-the-allocator.md). The limit, workload and timing are the same. |
-| The keyboard test of test_page_controls.py has the volume slider in its tab order, and the stream's button before the menus. | Assertions were only added. |
-| The test of a renumbered network expects one more log line, and `fetch_metrics` rejects a repeated TYPE line. test_page_streams.py and monitoring/alerts_test.yml have more assertions or series. | Stricter. |
-| Helpers changed in test_cdn_access.py, test_input_recovery.py, media_timeline_test.js, session_recorder_test.cpp, tcp_account_test.cpp, cpu_estimator_test.cpp and link_change_test.cpp. test_guide.py has the runbook's new port. | The expectations are the same. |
+| The fixtures of cpu_estimator_test.cpp and link_change_test.cpp take one more parameter. | Its default is the former value. |
+| `RestoresFromAHolderWhoseLossyLinkCarriesATenthOfItsCap` is unchanged, and failed by 5 ms during the round. | The product [was changed](bugs/probes-paused-a-restoration.md), but the gain is within the noise, so the test passes partly by its seed. 2 of 48 seeds fail. |
