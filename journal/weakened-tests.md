@@ -338,7 +338,7 @@ The author of each fix listed the existing tests and checkers that it changed. A
 | what changed | verdict |
 | --- | --- |
 | The checker (break_analysis.cpp, e1a09a73) permits bounds 25.5 s apart after a takeover by another encoder with an undeclared delay, whatever the length of its input. It did only for under 16 s of input. | **Laxer.** The measured maximum rose from 0.8 to 12.8 s. The narrow bound was false for a faster encoder ([the bug](bugs/bounds-after-another-encoder.md)). One of 600 search scenarios needs the change. `PunctualAndFasterBackupEncodersHaveEqualInputsAndNeedWideBounds` was added after the verdict, and builds the two histories that need it. |
-| `ClipThatIsSentAgainBeyondTheLagOfACopyIsPublished` has a lag of 43 s instead of 13 s, and the second pair of `AmbiguitiesOfTheCheckerGiveTheSameCommits` 44 s instead of 14 s (67303efb). | **Laxer.** Both asserted the 12 s limit, [which is now 42 s](bugs/very-late-copy.md), so a clip that is sent again in between need no longer be published. The checker still excuses every delay over 12 s, and so does not enforce the new limit. |
+| The second pair of `AmbiguitiesOfTheCheckerGiveTheSameCommits` has a lag of 44 s instead of 14 s (67303efb). | **Laxer.** It asserted the 12 s limit, [which is now 42 s](bugs/very-late-copy.md). The checker still excuses every delay over 12 s. `ClipThatIsSentAgainBeyondTheLagOfACopyIsPublished` had been moved to 43 s too, which [hid a regression](bugs/resent-clip-passed-for-a-very-late-copy.md), and is back at 13 s. |
 | test_rtmp_senders.py, which is new in this release, requires 8 played keyframe intervals instead of 10, and got a timeout of 45 s (68952947). | **Laxer**, and the commit gives no reason. |
 | media_timeline_test.js permits under 13 retries instead of under 10, in a test that is new in this release. | **Laxer.** The change of the behavior was deliberate. |
 | `StreamSwitchTest.SwitchCanFollowARenewalAtOnce` became `SwitchUsesANewTokenOnlyOnceItIsAccepted`. | **Laxer:** it asserts the opposite, since using an unaccepted token was the fault. `test_c_library_lists_switches_and_renews` covers the former guarantee, a switch directly after a renewal. |

@@ -52,6 +52,8 @@ std::optional<bool> detect_very_late_copy(const SuccessionContext& context, cons
   if (!records.contains(newest.descriptor.segment) || newest.flags.is_end_of_stream ||
       !context.tracker.is_concurrent(newest) || context.tracker.find_anchor(newest.descriptor.timeline) != nullptr)
     return false;
+  // A sender that begins only after the stream has stopped sends a clip again, all of which would be omitted.
+  if (context.tracker.has_feed_started_after(predecessor.max_end_time)) return false;
   const StreamTracker::Record& record = records.at(newest.descriptor.segment);
   const std::deque<InputSegment>& segments = context.buffer.get_segments();
   const auto last =

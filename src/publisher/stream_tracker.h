@@ -101,6 +101,7 @@ class StreamTracker {
     return config_.declared_feed_delay || commit.flags.is_delay_declared || commit.feed.has_flow(flow_);
   }
   [[nodiscard]] bool has_seen_feed_start() const { return feed_start_time_.has_value(); }
+  [[nodiscard]] bool has_feed_started_after(TimePoint time) const { return feed_start_time_ > time; }
   // The newest that satisfies `predicate`, or null.
   [[nodiscard]] const Record* find_record(const std::function<bool(const Record&)>& predicate) const;
   // Null unless the segment ends within the buffer.

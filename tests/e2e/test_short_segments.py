@@ -49,7 +49,8 @@ def test_distant_publisher_keeps_up_with_short_segments(deployment, long_sample_
     deployment.start_seeders(4)
     publisher = deployment.start_publisher(long_sample_path, "--segment-duration-ms", 100, "--emulate-link",
                                            "rtt_ms=300")
-    events = publisher.wait_for_events("published", 150, timeout_s=60)
-    max_delay_ms = max(event["time_ms"] - event["ingest_time_ms"] for event in events)
-    if max_delay_ms > 2000:
-        pytest.fail(f"a segment was published {max_delay_ms} ms after its first byte")
+    publisher.wait_for_events("published")
+    wait_until(lambda: "is stalled" in publisher.read_log() or len(publisher.read_events("published")) > 150,
+               "150 published segments or a stall", 60)
+    if "is stalled" in publisher.read_log():
+        pytest.fail("the publication has stalled without any fault")

@@ -886,7 +886,7 @@ TEST(SuccessionTest, EncoderThatRestartsAtTheSameTimestampsLosesNothing) {
 
 TEST(SuccessionTest, ClipThatIsSentAgainBeyondTheLagOfACopyIsPublished) {
   const SuccessionResult result = simulate_succession(
-      {{{.shutdown_time = 9s, .input_duration = 8s}, {.start_time = 10s, .lag = 43s, .input_duration = 8s}}, 56s});
+      {{{.shutdown_time = 9s, .input_duration = 8s}, {.start_time = 10s, .lag = 13s, .input_duration = 8s}}, 26s});
   EXPECT_EQ(sum_played_duration(result, 0), 16s) << result.log;
 }
 
