@@ -14,3 +14,19 @@ on one idle machine, in alternating runs. No run skipped a segment.
 The median of the first row is 13% lower with the fixes, but the other rows differ by 3% or less, or favor the fixes, and 0.2.0 itself varies by more
 than that. A cost of that size is therefore possible and not established. It was not traced to any one change. The lower
 admission limit costs a further 7% of the viewers where the CPU is the limit (simulated).
+
+## 0.4.1
+
+Viewers per seeder core on the match's links, from real processes on an idle Zen 3 machine, in three alternating runs. The core was 60 to 78% busy.
+
+```sh
+bench/capacity.py --systems SYSTEM --viewers N --repeats 1 --backend zero-copy --client-core-count 14 --network-core-count 3
+```
+
+| system | N | 6f054a34 | 3a3bf795 | change of the median | skips, before and after |
+| --- | --- | --- | --- | --- | --- |
+| `braidcast-match` | 3,400 | 5,629, 4,877, 5,132 | 4,730, 4,837, 5,085 | -5.7% | 0 of 243,091; 0 of 242,915 |
+| `chromium-match` | 600 | 899, 808, 936 | 770, 900, 809 | -10% | 0 of 41,215; 0 of 40,729 |
+| `websocket-match` | 400 | 661, 602, 637 | 615, 573, 546 | -10% | 71 of 27,078; 61 of 27,002 |
+
+Each pair of ranges overlaps, so three runs do not give the size of the cost, but all three medians fell. It was not profiled. The accounts for each token and address are the first suspect.

@@ -255,6 +255,7 @@ void WatchSession::drop_stalled_segments(Duration max_lag) {
 
 void WatchSession::begin_shutdown() {
   is_shutting_down_ = true;
+  save_stream_end();
   shutdown_timer_.set_deadline(read_clock() + kShutdownTimeout);
   viewer_->begin_shutdown();
 }

@@ -1,0 +1,42 @@
+# Independent tests of 0.4.0 and of its fixes
+
+Model testers who had not written the code ran the real programs under faults, with checkers of their own. Each find has a file in `bugs/`.
+
+| what was tested | finds | regressions among them |
+| --- | --- | --- |
+| 0.4.0: the core, with about 128,000 played segments checked byte by byte | 6 | |
+| 0.4.0: inputs, outputs and the library | 5 | |
+| 0.4.0: the operator's tools | 9 | |
+| The fixes of inputs, revocation storage and the seeder's limits | 4 | 2 |
+| The fixes of continuity and of streams in a pool | 6 | 4 |
+| The fixes of the page, tokens and reports | 8 | 7 |
+
+Of those 38 scripts, 37 pass at 6e32c7ee. The other is the [CDN credential of 0.4.0](../docs/known-issues.md#an-upgraded-cdn-origin-refuses-credentials-of-040).
+Thirteen regressions in one pass means that the second fixes need testers too. They have had none.
+
+At the same commit, 83 of the 84 scripts for the faults that were worked on pass; the split's numbers remain. Of 170 earlier scripts, 163 pass, two show known
+bugs and three are outdated. One showed [a further regression](bugs/resent-clip-passed-for-a-very-late-copy.md), which no tester had found and which is fixed. One failed once, and is the first lead
+below. The scripts that saturate their cores, and most of those at the limits, were not run.
+
+## Leads
+
+None has been reproduced or traced. Each was seen once unless stated.
+
+- A viewer that joined during a still picture recorded no keyframe at all (`join_during_still_picture_lacks_keyframe`, on a busy machine; its rerun passed).
+- In a rolling upgrade with a key replacement at the same address, old seeders learned the key late, and viewers skipped 1 s. Six other upgrades skipped nothing.
+- A second `--replaces` of the same old key cost every running viewer 1 s.
+- An RTP sender that restarts with the same SSRC and sequence numbers gets false gap bounds, in 0.4.0 too.
+- A video-only slide show over RTMP has a false gap that 0.4.0 lacks.
+- An RTMP takeover reported 898 ms for 1,960 ms of missing media, within its bounds.
+- A live feed, a stopped file and a live feed again reported a skip of 10 s for about 2 s.
+- A pause of the pool for 625 s on a file gave 128 skips of 8 ms for one segment.
+- A standby that was 5 s late took over and published nothing for 10 s, on saturated cores.
+- SIGKILL between a recorder's write and its event left a recorded segment without a `played` event.
+- By reading: if only the position record meets a full disk, a restarted recorder truncates a segment that it has reported as played.
+- Truncating the primary's file gave the statuses 4 and 3, although the viewer got every byte.
+- `renewToken` after an expiry replayed 1.6 s of pictures.
+- An origin that renews to a token that is revoked for one stream answers 503 on that stream's `/access`.
+- Seeders briefly fail `/health` when a stopped stream resumes.
+- Reusing a publisher's address for another stream logs a false "wrong key".
+- With a revocation file of 21 MB, each revocation costs 12 times as much CPU time as in 0.4.0 (measured, from the check of the whole file).
+- A simulated split [played a segment 78 ms late](bugs/probes-paused-a-restoration.md), much as three viewers [did on test day](where-the-time-goes.md).
