@@ -36,6 +36,7 @@ Its skips came 20 s later, from the second cause. These attempts were aimed at t
 | The script, on real processes | 12 to 35 | 0 of 7,038 |
 | Its scenario, simulated, seeds 31 to 33 | 15, 11, 7 | 0, 0, 0 |
 | The independent search, 150 fresh seeds, 575,000 segments | 47 in the 35 seeds that were run | 8, in two scenarios with seeder queues of 3 ms and caps under 31 Mbit/s, where 0.4.0 skips 6 and 0.3.0 none |
+| The same search with all fixes of 0.4.1, 200 further seeds, 776,200 segments | 101, in 9 scenarios | 8, in 4 |
 | Generated fades, and the same under jitter, seeds 31 to 33 | 251; 302 | 251; 301 |
 | Half of the Lumos traces, two windows each, 30,846 segments | 523 | 523 |
 | A step of the downlink alone by 110 to 230 ms, with large seeders and 400 viewers (first change only) | 0 | 0 |
