@@ -185,7 +185,7 @@ export class LivePlayer {
   setAudioPreference(preference) {
     const previous = this.#audioSelector.selectTrack(this.#position);
     this.#audioSelector.preference = preference;
-    if (this.#audioSelector.selectTrack(this.#position) !== previous) this.#writer?.seekTo(this.#writer.position);
+    if (this.#audioSelector.selectTrack(this.#position) !== previous) this.#writer?.rewriteMedia();
   }
 
   /** @param {number} duration 0 returns to the live position. */
@@ -486,8 +486,7 @@ export class LivePlayer {
       lateness > (this.#isJoining ? MAX_JOIN_LATENESS : MAX_LATENESS) && !this.#writer.isSeeking;
     if (isBehind) return this.#seekTo(this.isReplaying ? timeline.start : Infinity);
     if (!this.#hasRightTracks() && !this.#canDeferAudioTrack()) {
-      // The picture can be ahead of the position by a display interval, and must not step back.
-      this.#position = Math.max(this.#position, Math.min(this.#position + SEEK_DURATION, timeline.playableEnd));
+      this.#position = this.#writer.continuationPosition;
       return this.#startWriter();
     }
 

@@ -23,6 +23,8 @@ const MAX_UNSHOWN_FRAME_COUNT = 12;
 const EVICTION_LOOKAHEAD = 0.2;
 const MAX_HOLE_DURATION = 0.3;
 const MIN_REWRITE_INTERVAL = 2;
+// The picture of a playing element can be this far ahead of its position.
+const MAX_PICTURE_LEAD = 0.08;
 
 export class MediaWriter {
   #video;
@@ -41,6 +43,7 @@ export class MediaWriter {
   #pendingPosition = null; // The element gets it once its buffers have no other media.
   // WebKitGTK can deadlock at a seek before the first append. Chromium would play from the keyframe until a later seek.
   #seeksAfterAppend = Boolean(window.ManagedMediaSource);
+  #continuesPlayback = false; // `#pendingPosition` must not precede the picture that is shown.
   #hasLeadIn = false;
   #hasAppended = false; // Since the latest seek.
   #isClearing = false;
@@ -85,6 +88,12 @@ export class MediaWriter {
     return this.#pendingPosition !== null || this.#video.seeking;
   }
 
+  // The earliest position from which a playing element shows no picture again.
+  get continuationPosition() {
+    const position = this.#continuesPlayback ? Math.max(this.position, this.#video.currentTime) : this.position;
+    return Math.max(position, Math.min(position + MAX_PICTURE_LEAD, this.#timeline.playableEnd));
+  }
+
   // Up to where audio has been written.
   get audioTime() {
     return this.#audioReader?.time ?? 0;
@@ -108,8 +117,17 @@ export class MediaWriter {
     this.#video.load();
   }
 
-  /** @param {number} position */
-  seekTo(position) {
+  // Writes the media at the current position again. A playing element advances until its buffers are cleared.
+  rewriteMedia() {
+    this.seekTo(this.position, !this.#video.paused && !this.#isWaiting);
+  }
+
+  /**
+   * @param {number} position
+   * @param {boolean} continuesPlayback
+   */
+  seekTo(position, continuesPlayback = false) {
+    this.#continuesPlayback = continuesPlayback;
     const keyframe = this.tracks.hasVideo ? this.#timeline.findKeyframe(position) : undefined;
     // Rounding must not select the picture before a keyframe.
     this.#pendingPosition = this.#removalTime = Math.max(position, (keyframe?.time ?? 0) + 0.001);
@@ -130,15 +148,18 @@ export class MediaWriter {
     this.#isClearing = false;
     // Any update opens an ended source again, with the duration of its media. That would limit each seek.
     if (this.#source.readyState === 'open' && this.#isIdle && this.#source.duration !== Infinity) this.#source.duration = Infinity;
-    if (this.#videoReader?.isInterrupted || (this.#videoReader?.isEvicted && !this.#video.paused)) return this.seekTo(this.position);
+    if (this.#videoReader?.isInterrupted || (this.#videoReader?.isEvicted && !this.#video.paused)) return this.rewriteMedia();
     const { position } = this;
-    const isWaiting = this.isSeeking || this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA;
+    const isWaiting = this.#isWaiting;
     const blockingFrame = this.#videoReader?.blockingFrame;
     // An element waits a few frames before the end of its video.
     const frameCount = isWaiting ? MAX_UNSHOWN_FRAME_COUNT : 1;
     if (blockingFrame && position > blockingFrame.time - frameCount * blockingFrame.duration) return this.seekTo(blockingFrame.time);
     const isPaused = this.#video.paused && this.#video.played.length > 0 && !this.isSeeking;
-    if (!isPaused && this.#lacksWrittenMedia) return this.seekTo(this.#rewritePosition = position);
+    if (!isPaused && this.#lacksWrittenMedia) {
+      this.#rewritePosition = position;
+      return this.rewriteMedia();
+    }
     const endTime = isPaused ? 0 : Math.floor(position) + this.#computeWriteDuration();
     const requiredAudioTime = isWaiting || this.audioTime < position + MIN_AUDIO_DURATION ? position + FILLED_AUDIO_DURATION : 0;
     this.#applyPendingPosition();
@@ -162,6 +183,10 @@ export class MediaWriter {
   get #hasWrittenAll() {
     return (this.#videoReader?.isAtEnd ?? true) && (this.#audioReader?.isAtEnd ?? true) &&
       !Object.values(this.#buffers).some((buffer) => buffer.hasPendingSamples);
+  }
+
+  get #isWaiting() {
+    return this.isSeeking || this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA;
   }
 
   get #isIdle() {
@@ -194,9 +219,10 @@ export class MediaWriter {
     const canSeek = this.#video.readyState >= HTMLMediaElement.HAVE_METADATA &&
       (!this.#seeksAfterAppend || (this.#isIdle && this.#hasAppended));
     if (this.#pendingPosition !== null && canSeek) {
-      this.#video.currentTime = this.requestedPosition = this.#pendingPosition;
+      this.#video.currentTime = this.requestedPosition = this.#continuesPlayback ? this.continuationPosition : this.#pendingPosition;
       this.requestTime = performance.now() / 1000;
       this.#pendingPosition = null;
+      this.#continuesPlayback = false;
     }
   }
 

@@ -140,5 +140,10 @@ class Browser(webdriver.Chrome):
     def read_video_property(self, expression):
         return self.execute_script(f"return document.querySelector('video').{expression}")
 
+    def read_range_end(self, name):
+        """Returns the end of the video's first time range, or 0. A seek can empty `buffered` between two scripts."""
+        return self.execute_script(f"const ranges = document.querySelector('video').{name};"
+                                   "return ranges.length ? ranges.end(0) : 0")
+
     def wait_for_state(self, label):
         wait_until(lambda: self.read_texts("#state") == [label], f"the state {label!r} on {self.current_url}")

@@ -56,7 +56,7 @@ def test_page_plays_over_hls_only_while_its_token_is_valid(deployment, site, cdn
 
     # The page renews its credential without an interruption.
     browser.execute_script("dateOffsetMs += 400_000")
-    end_position_s = browser.read_video_property("buffered.end(0)") + 3
+    end_position_s = wait_until(lambda: browser.read_range_end("buffered"), "buffered media") + 3
     wait_until(lambda: browser.read_video_property("currentTime") > end_position_s, "media after the renewal")
     assert browser.read_video_property("played.length") == 1
     assert len(set(re.findall(r"\.ts\?credential=(\w+)", cdn.log_path.read_text()))) == 2

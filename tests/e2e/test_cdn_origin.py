@@ -108,7 +108,7 @@ def test_hls_js_plays_while_one_origin_replaces_another(deployment, publisher, b
     for path in re.findall(r"hls/\d+\.ts", playlist):
         assert fetch_from_origin(first_address, path) == fetch_from_origin(second_address, path)
     first_origin.send_signal(signal.SIGSTOP)  # Worse than an exit, since nginx must wait for a timeout.
-    end_position_s = browser.read_video_property("buffered.end(0)") + 3
+    end_position_s = wait_until(lambda: browser.read_range_end("buffered"), "buffered media") + 3
     wait_until(lambda: browser.read_video_property("currentTime") > end_position_s, "media from the second origin")
     assert browser.execute_script("return problems") == []
     assert browser.read_video_property("played.length") == 1

@@ -143,5 +143,4 @@ def test_hls_fallback_names_unplayable_video_until_the_stream_ends(site, browser
 
 def test_hls_fallback_plays_media_segments_of_one_frame(site, browser):
     play_fixed_playlist(site, browser, write_clip(site, "-map 0 -map 2 -vf fps=1 -g 1", segment_duration_s=1))
-    wait_until(lambda: browser.read_video_property("buffered.length")
-               and browser.read_video_property("buffered.end(0)") > 9, "9 s of buffered media", timeout_s=8)
+    wait_until(lambda: browser.read_range_end("buffered") > 9, "9 s of buffered media", timeout_s=8)

@@ -374,7 +374,7 @@ def test_hls_fallback_buffers_mp3_without_holes(site, browser):
     play_fixed_playlist(site, browser, "".join(playlist.partition("4.ts\n")[:2]))
     wait_until(lambda: browser.read_video_property("currentTime") > 1, "1 s of playback")
     replace_playlist(site, playlist)
-    wait_until(lambda: browser.read_video_property("buffered.end(0)") > 12, "a range beyond 4.ts", timeout_s=8)
+    wait_until(lambda: browser.read_range_end("buffered") > 12, "a range beyond 4.ts", timeout_s=8)
     assert browser.read_video_property("buffered.length") == 1
     assert browser.read_video_property(HAS_SOUND)
 
@@ -573,7 +573,7 @@ def test_hls_fallback_keeps_loading_through_a_cdn_outage(site, browser, path, st
     browser.wait_for_state("Live")
     site.error_statuses[path] = [status] * 8
     replace_playlist(site, "".join(playlist.partition("3.ts\n")[:2]))
-    wait_until(lambda: browser.read_video_property("buffered.end(0)") > 8, "8 s of buffered media", timeout_s=20)
+    wait_until(lambda: browser.read_range_end("buffered") > 8, "8 s of buffered media", timeout_s=20)
     assert not site.error_statuses[path]
     assert "".join(site.request_log).count("/0.ts") == 1
 

@@ -63,7 +63,7 @@ def test_replay_runs_after_the_end_and_the_next_stream_repeats_nothing(site, bro
     browser.find_element("id", "back").click()
     browser.wait_for_state("Replay")
     # The next stream arrives during the replay, and a seek into it is not limited to the first one's duration.
-    play_stream(100, lambda: browser.read_video_property("seekable.end(0)") > 12)
+    play_stream(100, lambda: browser.read_range_end("seekable") > 12)
     wait_until(lambda: browser.read_video_property("ended"), "the second end")
     browser.execute_script("pictures.length = 0")
     end_position_s = browser.read_video_property("currentTime")
