@@ -22,6 +22,10 @@ constexpr Duration kMaxTakeoverOverlap = 2s;
 // Above the offset between two feeds that count as simultaneous, and the error of a clock estimate.
 constexpr Duration kMinEpochLead = 500ms;
 
+// Preroll precedes the first playable segment, so it needs a multiple of the stream's rate. Senders that are short of
+// CPU time do not provide that, and the segments after the preroll would miss their deadlines.
+bool can_fetch_preroll(const FetchState& state) { return state.pool_delay == 0ms; }
+
 // Whether the first of `entries` is the number that a publisher leaves out at a gap of its input. Had the number before
 // the open segment been published, every seeder would announce its commit.
 bool is_unused_number(std::span<const TimelineEntry> entries, const SegmentDescriptor& newest) {
@@ -164,6 +168,7 @@ void Playout::process_timeouts(TimePoint now) {
   if (!timeline_.has_started()) start_timeline(now);
   if (!timeline_.has_started()) return;
   if (!reporter_.has_begun() && !reporter_.is_between_streams()) begin_awaited_stream(now);
+  if (!can_fetch_preroll(fetcher_.get_state())) preroll_.expire_preroll(now);
   timeline_.update_entries(now);
   update_downloads(now);
   release_guard_.record_delay(now, std::max(now - release_time_, Duration{}));
@@ -174,7 +179,8 @@ void Playout::process_timeouts(TimePoint now) {
 void Playout::start_timeline(TimePoint now) {
   const SegmentDescriptor& newest = timeline_.get_newest();
   next_timeout_ = newest.segment == 0 ? kNever : now + kPollInterval;
-  std::optional<SegmentNumber> first_segment = start_selector_.select_first_segment(now, newest, releases_early_);
+  const bool has_preroll = releases_early_ && can_fetch_preroll(fetcher_.get_state());
+  std::optional<SegmentNumber> first_segment = start_selector_.select_first_segment(now, newest, has_preroll);
   // A later start would pass over the end of the stream that a full pool has kept this viewer from playing.
   if (const std::optional<SegmentNumber> end = start_selector_.find_missed_end(); end && !outlives_stream_)
     first_segment = std::min(first_segment.value_or(*end), *end);
@@ -184,7 +190,7 @@ void Playout::start_timeline(TimePoint now) {
     first_segment = announced_end_.last_segment;
   if (!first_segment) return;
   timeline_.start_timeline(now, *first_segment);
-  if (releases_early_ && !reporter_.is_resuming()) preroll_.start_preroll(now);
+  if (has_preroll && !reporter_.is_resuming()) preroll_.start_preroll(now);
 }
 
 // The playout never reaches an end whose deadline preceded its start. All deadlines pass within a live delay.

@@ -12,6 +12,8 @@ namespace braidcast {
 class Preroll {
  public:
   void start_preroll(TimePoint now) { end_time_ = now + kMaxDuration; }
+  // Restores the segments' own deadlines. A segment may still continue the preroll that was released.
+  void expire_preroll(TimePoint now) { end_time_ = std::min(end_time_, now); }
   void finish_preroll() { *this = {}; }
   [[nodiscard]] bool is_active(TimePoint now) const { return now < end_time_; }
   // Until when a segment with that `deadline` is worth fetching.
