@@ -194,7 +194,7 @@ void Path::record_pause(TimePoint now) {
 }
 
 TimePoint Path::get_next_send_time() const {
-  if (!connection_ && status_.load.is_cpu_limited && get_unanswered_time() != kNever)
+  if (has_lost_connection() && status_.load.is_cpu_limited && get_unanswered_time() != kNever)
     return get_last_send_time() + kQueuedHelloTimeout;
   return connection_ && request_copy_count_ > 0 ? kDistantPast : get_poll_time();
 }

@@ -137,6 +137,8 @@ class Path {
 
   // For a switch of streams. The path sends Hellos, because only a Welcome has the next stream's certificate.
   void suspend_connection();
+  // Whether it has neither a connection nor a suspended one, as after a restart of the sender.
+  [[nodiscard]] bool has_lost_connection() const { return !get_latest_connection(); }
   // The connection that the sender holds, even if it is suspended.
   [[nodiscard]] const std::optional<ClientConnection>& get_latest_connection() const {
     return connection_ ? connection_ : suspended_connection_;

@@ -34,7 +34,7 @@ bool ContactMonitor::is_silent(const Path& path) const {
 
 bool ContactMonitor::is_pool_resuming(TimePoint now) const {
   const auto is_reconnecting = [&](const auto& path) {
-    return !path->has_connection() && path->get_status().load.is_cpu_limited &&
+    return path->has_lost_connection() && path->get_status().load.is_cpu_limited &&
            now - path->get_unanswered_time() < kResumptionDuration;
   };
   if (std::ranges::any_of(state_.paths, is_reconnecting)) return true;

@@ -17,6 +17,7 @@ class SenderSelector {
   void switch_stream(TimePoint now, const Verifier& verifier) {
     senders_.switch_stream(verifier);
     admission_.switch_stream();
+    site_monitor_.switch_stream();
     next_timeout_ = now;
   }
   void add_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome);

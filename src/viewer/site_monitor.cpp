@@ -38,6 +38,7 @@ TimePoint SiteMonitor::probe_other_site(TimePoint now, ViewerFetcher& fetcher) {
   probed_packet_time_ = packet_time;
   if (std::ranges::any_of(paths, &Path::is_saturated)) return kNever;
   fetcher.poll_all_senders(now);
+  probe_time_ = now;
   const std::optional<SiteId> site = find_site(*paths.front());
   if (std::ranges::any_of(paths, [&](const auto& path) { return find_site(*path) != site; })) return kNever;
   // The latest answer is that of a browser's spare session.
@@ -65,8 +66,11 @@ TimePoint SiteMonitor::compute_loss_time(SiteId site) const {
       if (path->get_unanswered_time() == kNever || path->is_saturated() || senders_.get_state().is_answer_queued(*path))
         return kNever;
       ++sender_count;
-      poll_time = std::max(poll_time, path->get_unanswered_time());
-      loss_time = std::max(loss_time, path->get_unanswered_time() + path->get_rtt() + kPollTimeout);
+      // A suspended path has owed an answer since the switch, and repeated its Hello together with the probe.
+      const TimePoint path_poll_time =
+          std::max(path->get_unanswered_time(), path->is_open() ? kDistantPast : probe_time_);
+      poll_time = std::max(poll_time, path_poll_time);
+      loss_time = std::max(loss_time, path_poll_time + path->get_rtt() + kPollTimeout);
     } else if (path_site) {
       other_answer_time = std::max(other_answer_time, path->get_liveness().get_acknowledged_request_time());
     }

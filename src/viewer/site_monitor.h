@@ -11,6 +11,8 @@ class SiteMonitor {
  public:
   explicit SiteMonitor(SenderSet& senders) : senders_(senders) {}
 
+  // A switch restarts the senders' timeouts, so an earlier probe no longer pairs with their polls.
+  void switch_stream() { probed_packet_time_ = kNever; }
   // Removes the senders of a lost site. Returns when to call it again.
   TimePoint check_sites(TimePoint now, ViewerFetcher& fetcher);
 
@@ -23,6 +25,7 @@ class SiteMonitor {
   [[nodiscard]] std::optional<SiteId> find_site(const Path& path) const;
 
   SenderSet& senders_;
+  TimePoint probe_time_ = kDistantPast;
   TimePoint probed_packet_time_ = kDistantPast;  // Of the last packet before the latest probe.
 };
 
