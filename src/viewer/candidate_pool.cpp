@@ -220,7 +220,8 @@ bool CandidatePool::has_unanswered_probe(TimePoint time) const {
   });
 }
 
-void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int count, Shortage shortage) {
+void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int count, Shortage shortage,
+                                bool is_urgent) {
   int member_count =
       candidates_.size() < kSmallCandidateCount && count > 1 ? kMaxWelcomeMemberCount : kRefreshMemberCount;
   // A viewer whose only live candidates are its senders learns of others from them. Otherwise a routine probe goes to
@@ -232,7 +233,7 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
                                 (count == 1 && std::ranges::any_of(candidates_, is_live_alternative));
   std::optional<SessionLimit> session_limit;
   if (has_sessions_) {
-    session_limit.emplace(now, candidates_, fetcher, shortage, count == 1 && shortage == Shortage::kNone);
+    session_limit.emplace(now, candidates_, fetcher, shortage, count == 1 && shortage == Shortage::kNone, is_urgent);
     session_retention_.check_senders(now, candidates_, fetcher);
   }
   // The last live seeders may refuse while they start or are full. Their turn among the dead ones would take seconds,

@@ -75,7 +75,8 @@ class CandidatePool {
   // Keeps the `excess_loss` of a sender that the viewer leaves, until that seeder is worth another trial.
   void record_retirement(const Path& path, double excess_loss);
   // Probes up to `count` candidates that are not senders: those probed longest ago first.
-  void send_probes(TimePoint now, const ViewerFetcher& fetcher, int count, Shortage shortage = Shortage::kNone);
+  void send_probes(TimePoint now, const ViewerFetcher& fetcher, int count, Shortage shortage = Shortage::kNone,
+                   bool is_urgent = false);
   // Whether a probe from after `time` is still unanswered.
   [[nodiscard]] bool has_unanswered_probe(TimePoint time) const;
 

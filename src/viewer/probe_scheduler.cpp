@@ -78,7 +78,8 @@ void ProbeScheduler::send_probes(TimePoint now, bool is_urgent, bool needs_grant
     if (shortage == Shortage::kRate && has_failed_sender && now - urgency_start_time_ < kSweepDuration)
       probe_count = kSweepProbeCount;
     senders_.get_pool().send_probes(now, senders_.get_fetcher(),
-                                    budget_.take_probes(now, probe_count, now - urgency_start_time_), shortage);
+                                    budget_.take_probes(now, probe_count, now - urgency_start_time_), shortage,
+                                    /*is_urgent=*/true);
   } else if (now >= probe_time_) {
     const Duration interval = kProbeInterval * senders_.get_pool().get_probe_interval_factor(state);
     probe_time_ = now + scale_duration(interval, random_.draw_between(0.5, 1.5) / (state.policy.hysteresis ? 1 : 5));

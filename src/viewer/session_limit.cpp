@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fetch/schedule/repair_policy.h"
 #include "viewer/rate_shares.h"
 
 namespace braidcast {
@@ -27,14 +28,23 @@ bool has_usable_offer(TimePoint now, const Candidate& candidate, Shortage shorta
          candidate.is_eligible(now, shortage);
 }
 
+// A failure makes the rounds of the whole audience urgent at once, and their handshakes would take the CPU time that
+// drains its backlog. So a viewer that plays and has the stream's rate opens sessions only at the routine interval.
+bool can_open_session(TimePoint now, const ViewerFetcher& fetcher, Shortage shortage, bool is_urgent) {
+  const FetchState& state = fetcher.get_state();
+  return !state.subscription.has_played || shortage == Shortage::kRate || fetcher.is_publication_stalled(now) ||
+         (!is_urgent && !has_cpu_backlog(state));
+}
+
 }  // namespace
 
 SessionLimit::SessionLimit(TimePoint now, std::span<const Candidate> candidates, const ViewerFetcher& fetcher,
-                           Shortage shortage, bool is_routine)
+                           Shortage shortage, bool is_routine, bool is_urgent)
     : now_(now),
       fetcher_(fetcher),
       is_routine_(is_routine),
-      is_starved_(fetcher.is_playing() && shortage == Shortage::kRate) {
+      is_starved_(fetcher.is_playing() && shortage == Shortage::kRate),
+      can_open_session_(can_open_session(now, fetcher, shortage, is_urgent)) {
   // A few bootstrap seeders must not keep a session with the whole audience.
   const bool has_few_bootstrap_seeders =
       2 * std::ranges::count_if(candidates, &Candidate::is_bootstrap) < std::ssize(candidates);
@@ -70,6 +80,7 @@ SessionLimit::SessionLimit(TimePoint now, std::span<const Candidate> candidates,
 }
 
 bool SessionLimit::allows_probe(const Candidate& candidate) const {
+  if (!can_open_session_ && !has_session(candidate)) return false;
   if (is_starved_ || missing_count_ > 0) return true;
   if (has_session(candidate)) return !is_routine_ || std::ranges::count(spares_, candidate.get_endpoint()) > 0;
   // A bootstrap seeder has the default site until it answers.

@@ -9,9 +9,10 @@ namespace braidcast {
 // one that is of no use. An instance serves one round of probes. See journal/join-sessions.md.
 class SessionLimit {
  public:
-  // A routine round only keeps the spares' sessions alive, so that the surplus ones expire.
+  // A routine round only keeps the spares' sessions alive, so that the surplus ones expire. An urgent round
+  // is one of the frequent rounds after a failure, which may be routine too.
   SessionLimit(TimePoint now, std::span<const Candidate> candidates, const ViewerFetcher& fetcher, Shortage shortage,
-               bool is_routine);
+               bool is_routine, bool is_urgent);
 
   [[nodiscard]] bool allows_probe(const Candidate& candidate) const;
   // Call before the candidate's `probe_time` changes.
@@ -24,6 +25,7 @@ class SessionLimit {
   const ViewerFetcher& fetcher_;
   bool is_routine_;
   bool is_starved_;
+  bool can_open_session_;
   int missing_count_ = 0;
   int missing_local_count_ = 0;  // For senders in the nearest site.
   std::vector<Endpoint> spares_;
