@@ -9,6 +9,8 @@ namespace braidcast {
 namespace {
 
 constexpr int kSpareCount = 2;
+// After the loss of its site, a viewer with one sender and a lossy link lacks rate, and needs handshakes at once.
+constexpr int kRemoteSpareCount = 3;
 // Once a stall outlasts a takeover, some spare must be a seeder that is not cut off together with the senders.
 constexpr int kStalledSpareCount = 6;
 constexpr Duration kHandshakeTimeout = 1s;
@@ -72,17 +74,25 @@ SessionLimit::SessionLimit(TimePoint now, std::span<const Candidate> candidates,
   missing_count_ = sender_count + (defers_spares ? 0 : spare_count) - useful_count;
   missing_local_count_ = sender_count - local_count;
 
-  // The first spare is local, for a sender's failure. The second is remote, for that of the whole site.
+  // The local spares are for a sender's failure, and the remote ones for that of the whole site.
   std::ranges::sort(spares, {}, [](const Candidate* each) { return std::pair(each->is_remote, each->tie_break); });
-  if (spares.size() > 1) std::swap(spares[1], spares.back());
-  spares.resize(std::min<std::size_t>(spares.size(), spare_count));
-  for (const Candidate* spare : spares) spares_.push_back(spare->get_endpoint());
+  const int max_local_spare_count = spare_count - std::ranges::any_of(spares, &Candidate::is_remote);
+  int remote_spare_count = 0;
+  for (const Candidate* spare : spares) {
+    if (spare->is_remote ? remote_spare_count == kRemoteSpareCount : std::ssize(spares_) == max_local_spare_count)
+      continue;
+    remote_spare_count += spare->is_remote;
+    spares_.push_back(spare->get_endpoint());
+  }
+  if (is_routine && !is_urgent && fetcher.get_state().subscription.has_played)
+    missing_remote_count_ = kRemoteSpareCount - remote_spare_count;
 }
 
 bool SessionLimit::allows_probe(const Candidate& candidate) const {
   if (!can_open_session_ && !has_session(candidate)) return false;
   if (is_starved_ || missing_count_ > 0) return true;
   if (has_session(candidate)) return !is_routine_ || std::ranges::count(spares_, candidate.get_endpoint()) > 0;
+  if (missing_remote_count_ > 0 && candidate.is_remote) return true;
   // A bootstrap seeder has the default site until it answers.
   const bool may_be_local = !candidate.is_remote || candidate.record.site == kDefaultSite;
   return (missing_local_count_ > 0 && may_be_local) || std::ranges::count(probed_sites_, candidate.record.site) == 0;
@@ -91,6 +101,7 @@ bool SessionLimit::allows_probe(const Candidate& candidate) const {
 void SessionLimit::record_probe(const Candidate& candidate) {
   if (has_session(candidate)) return;
   --missing_count_;
+  missing_remote_count_ -= candidate.is_remote;
   missing_local_count_ -= !candidate.is_remote || candidate.record.site == kDefaultSite;
   probed_sites_.push_back(candidate.record.site);
 }

@@ -5,8 +5,9 @@
 namespace braidcast {
 
 // Decides which candidates a viewer may probe if each new one costs its seeder a TLS handshake. Such a viewer keeps
-// sessions to its senders and to two spares, so that a failover needs no handshake, and opens another only in place of
-// one that is of no use. An instance serves one round of probes. See journal/join-sessions.md.
+// sessions to its senders and to two spares, or in a pool with sites to one local and three remote ones, so that a
+// failover needs no handshake. It opens another only in place of one that is of no use. An instance serves one round of
+// probes. See journal/join-sessions.md.
 class SessionLimit {
  public:
   // A routine round only keeps the spares' sessions alive, so that the surplus ones expire. An urgent round
@@ -27,7 +28,8 @@ class SessionLimit {
   bool is_starved_;
   bool can_open_session_;
   int missing_count_ = 0;
-  int missing_local_count_ = 0;  // For senders in the nearest site.
+  int missing_local_count_ = 0;   // For senders in the nearest site.
+  int missing_remote_count_ = 0;  // For spares in other sites.
   std::vector<Endpoint> spares_;
   std::vector<SiteId> probed_sites_{kDefaultSite};
 };
