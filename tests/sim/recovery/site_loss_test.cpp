@@ -54,6 +54,43 @@ TEST(SiteLossTest, ViewersOfALargePoolSkipNothing) {
   EXPECT_EQ(report.total.skipped_segments, 0);
 }
 
+// The seeders are above the utilization at which they report a shortage of CPU time.
+SimulationResult simulate_switch_in_busy_pool(std::string_view faults) {
+  return simulate_scenario(fmt::format(R"(duration_s = 20
+      stream = {{keyframe_interval_s = 2}}
+      sites = {{rtt_ms = 40}}
+      streams = [{{name = "match", count = 2, site = "west"}}]
+      seeders = [{{name = "east_edge", site = "east", count = 5, upload_cap_mbps = 400, cpu_cores = 0.025}},
+                 {{name = "west_edge", site = "west", count = 10, upload_cap_mbps = 400, cpu_cores = 0.1}}]
+      faults = [{}]
+      [[viewers]]
+      name = "home"
+      site = "east"
+      count = 100
+      join_s = [0, 6]
+      streams = "match1"
+      transport = "webtransport"
+      releases_early = true
+      rtt_ms = 60)",
+                                       faults));
+}
+
+TEST(SiteLossTest, SwitchOfStreamsDoesNotDelayTheDetection) {
+  const SimulationResult result = simulate_switch_in_busy_pool(R"({at_s = 14, action = "kill", target = "east"},
+      {at_s = 14, action = "switch", stream = "match2", spread_s = 0.6})");
+  EXPECT_GT(result.report.diagnostics.at("cpu/timeline/00012/group_utilization/east_edge"), 0.6);
+  EXPECT_TRUE(check_report(result.report));
+  EXPECT_LT(result.report.diagnostics.at("switch_to_first_segment_ms/max"), 2500);
+}
+
+TEST(SiteLossTest, SwitchFetchesNoPrerollFromSendersThatAreShortOfCpuTime) {
+  const Report report =
+      simulate_switch_in_busy_pool(R"({at_s = 14, action = "switch", stream = "match2", spread_s = 2})").report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.diagnostics.at("first_keyframe_ms/home/switch/p50"),
+            report.diagnostics.at("first_played_segment_ms/home/switch/p50"));
+}
+
 // The loss of a site would remove all four.
 TEST(SiteLossTest, OutageOfTheHomeLinkOrOfThePublisherRemovesNoSite) {
   for (const char* fault_keys : {R"(action = "partition", target = "east_home", count = "all", duration_s = 1.2)",

@@ -70,6 +70,60 @@ TEST_F(CandidatePoolTest, PlayingViewerWithoutALiveSenderInItsSiteProbesOtherSit
   EXPECT_EQ(count_remote_probes(), 4);
 }
 
+// A playing browser with four senders in the first of four sites, which have ten seeders each.
+class SpareSessionTest : public ViewerFixture {
+ protected:
+  SpareSessionTest() : pool(list_seeders(), verifier, 1, true) {
+    for (int index = 1; index <= 40; ++index) answer_probe(index);
+    for (int index = 1; index <= 4; ++index) fetcher.add_sender(now, make_offer(now, index), DataRate::from_mbps(1));
+    fetcher.report_segment(true);
+    now += 2 * kWelcomeLifetime;
+  }
+
+  static std::vector<Endpoint> list_seeders() {
+    std::vector<Endpoint> seeders;
+    for (int index = 1; index <= 40; ++index) seeders.push_back(make_offer(kStartTime, index).endpoint);
+    return seeders;
+  }
+  void answer_probe(int index) {
+    ConnectionOffer offer = make_offer(now, index);
+    offer.rtt = index <= 10 ? 10ms : 50ms;
+    pool.add_welcome(offer, {.site = static_cast<SiteId>(1 + (index - 1) / 10)});
+  }
+  // Returns the indexes of the probed seeders, which all answer.
+  std::set<int> run_rounds(int round_count, Shortage shortage, bool is_urgent) {
+    std::set<int> indexes;
+    for (int round = 0; round < round_count; ++round) {
+      now += is_urgent ? 120ms : 2500ms;
+      const_cast<FetchState&>(fetcher.get_state()).subscription.newest_commit_time = now;
+      pool.send_probes(now, fetcher, shortage == Shortage::kNone ? 1 : 3, shortage, is_urgent);
+      for (int index = 1; index <= 40; ++index) {
+        if (pool.find_candidate(make_offer(now, index).endpoint)->probe_time != now) continue;
+        indexes.insert(index);
+        answer_probe(index);
+      }
+    }
+    return indexes;
+  }
+
+  TimePoint now = kStartTime;
+  CandidatePool pool;
+};
+
+TEST_F(SpareSessionTest, RoutineProbesKeepThreeSessionsInOtherSites) {
+  run_rounds(40, Shortage::kNone, false);
+  const std::set<int> indexes = run_rounds(40, Shortage::kNone, false);
+  EXPECT_EQ(std::ranges::count_if(indexes, [](int index) { return index > 10; }), 3);
+  EXPECT_LE(indexes.size(), 4U);
+}
+
+TEST_F(SpareSessionTest, UrgentProbesOpenASessionOnlyIfTheViewerLacksRate) {
+  fetcher.remove_sender(now, make_offer(now, 1).endpoint);
+  EXPECT_THAT(run_rounds(10, Shortage::kNone, true), testing::IsEmpty());
+  EXPECT_THAT(run_rounds(10, Shortage::kSenderCount, true), testing::IsEmpty());
+  EXPECT_EQ(run_rounds(1, Shortage::kRate, true).size(), 3U);
+}
+
 TEST_F(CandidatePoolTest, ViewersWithTheSameLongListProbeDifferentSeedersFirst) {
   std::vector<Endpoint> seeders;
   for (int index = 1; index <= 40; ++index) seeders.push_back(make_offer(kStartTime, index).endpoint);
