@@ -11,6 +11,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/braidcast.pc DESTINATION ${CMAKE_INSTA
 function(install_units command key_option key_file)
   if(command STREQUAL seed)
     set(capabilities CAP_NET_BIND_SERVICE)  # For WebSocket viewers on port 443.
+    set(limit_settings "\n# MSG_ZEROCOPY counts each burst in flight as locked memory.\nLimitMEMLOCK=infinity")
   endif()
   foreach(suffix "" @)
     set(name braidcast-${command})

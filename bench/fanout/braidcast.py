@@ -11,11 +11,23 @@ from harness.sandbox import Namespace, format_options, sleep_for
 
 UNLIMITED_CAP_MBPS = 100_000
 FIRST_METRICS_PORT = 9710
+FIRST_USER_ID = 61184  # Of systemd's dynamic users.
 HUGE_PAGE_PREFIX = ["env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1"]  # Saves a tenth of the time of `load`.
 # The viewer links of scenarios/match.toml, emulated inside `load`.
 MATCH_ARGUMENTS = ["--emulate-link", "downlink_mbps=[12,100],loss_percent=[0,10],rtt_ms=[20,280],path_rtt_ms=[0,20],"
                    "jitter_ms=[0,10]"]
 CLEAN_ARGUMENTS = ["--emulate-link", "downlink_mbps=50,rtt_ms=40"]
+
+
+def make_service_prefix(user_id: int) -> list[str]:
+    """Returns a command prefix that drops CAP_IPC_LOCK, so that RLIMIT_MEMLOCK limits MSG_ZEROCOPY as in the service.
+
+    CAP_NET_ADMIN replaces the machine-wide sysctls of docs/deployment.md, and CAP_DAC_READ_SEARCH replaces
+    LoadCredential. The kernel counts locked memory for each user.
+    """
+    capabilities = "+net_admin,+dac_read_search"
+    return ["setpriv", *format_options(reuid=user_id, regid=user_id, clear_groups=True, inh_caps=capabilities,
+                                       ambient_caps=capabilities)]
 
 
 def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_mbps: float,
@@ -29,7 +41,8 @@ def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_
     seed_arguments = BACKEND_ARGUMENTS[arguments.backend] + arguments.seed_arguments
     for port, cores in enumerate(core_sets, FIRST_METRICS_PORT):
         pool.start_seeder(SERVER_HOST, upload_cap_mbps, len(cores), cores,
-                          ["--metrics", f"127.0.0.1:{port}", *seed_arguments])
+                          ["--metrics", f"127.0.0.1:{port}", *seed_arguments],
+                          [] if arguments.privileged else make_service_prefix(FIRST_USER_ID + len(pool.seeders)))
     sleep_for(STARTUP_TIME_S + 1)
     return pool
 

@@ -48,6 +48,8 @@ def add_testbed_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seeders", type=int, default=6, help="number of Braidcast seeder processes")
     parser.add_argument("--seeder-per-core", action="store_true",
                         help="instead, one single-threaded seeder on each server core; needs --threads 4 or more")
+    parser.add_argument("--privileged", action="store_true",
+                        help="run seeders as root, which RLIMIT_MEMLOCK does not limit, instead of as ordinary users")
     parser.add_argument("--publish-arguments", type=str.split, default=[], help="more options for `braidcast publish`")
     parser.add_argument("--seed-arguments", type=str.split, default=[], help="more options for `braidcast seed`")
     parser.add_argument("--load-arguments", type=str.split, default=[], help="more options for `braidcast load`")

@@ -110,6 +110,7 @@ def test_seeder_unit_binds_port_443_and_renews_a_private_tls_key(deployment, pre
     service = Service(deployment, prefix, "seed", {"listen": allocate_address()})
     assert service.list_values("AmbientCapabilities") == ["CAP_NET_BIND_SERVICE"]
     assert service.list_values("CapabilityBoundingSet") == ["CAP_NET_BIND_SERVICE"]
+    assert service.list_values("LimitMEMLOCK") == ["infinity"]
     service.process.wait_for_log("listening")
     for path in create_certificate(service.config_directory):
         path.chmod(0o600)
