@@ -45,18 +45,21 @@ DatagramFramer::Entry& DatagramFramer::find_or_add_entry(TimePoint now, const Pa
                                                          std::uint8_t quarter_stream_id) {
   static_assert(kMaxEntryCount > kMaxBurstPacketCount, "a burst never replaces one of its own entries");
   const Key key{&part, quarter_stream_id};
-  auto position = entries_by_key_.find(key);
-  if (position == entries_by_key_.end()) {
-    if (entries_.empty() || (entries_.size() < kMaxEntryCount && now - entries_.front().use_time < kMaxIdleDuration))
-      entries_.push_front({.frames = std::make_unique_for_overwrite<Frame[]>(kPacketsPerPart)});
-    Entry& entry = entries_.front();
-    entries_by_key_.erase(Key{entry.part.get(), entry.quarter_stream_id});
-    entry = {part.shared_from_this(), quarter_stream_id, now, 0, std::move(entry.frames)};
-    position = entries_by_key_.emplace(key, entries_.begin()).first;
+  auto position = entries_.find(key);
+  if (position == entries_.end()) {
+    Entry entry{.part = part.shared_from_this(), .frames = allocate_frames(now)};
+    position = entries_.emplace(key, std::move(entry)).first;
   }
-  entries_.splice(entries_.end(), entries_, position->second);
-  entries_.back().use_time = now;
-  return entries_.back();
+  position->second.use_time = now;
+  position->second.use_sequence = ++use_count_;
+  return position->second;
+}
+
+std::unique_ptr<DatagramFramer::Frame[]> DatagramFramer::allocate_frames(TimePoint now) {
+  const auto oldest = std::ranges::min_element(entries_, {}, [](const auto& each) { return each.second.use_sequence; });
+  if (entries_.empty() || (entries_.size() < kMaxEntryCount && now - oldest->second.use_time < kMaxIdleDuration))
+    return std::make_unique_for_overwrite<Frame[]>(kPacketsPerPart);
+  return std::move(entries_.extract(oldest).mapped().frames);
 }
 
 }  // namespace braidcast

@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <list>
-
 #include "protocol/node.h"
 
 namespace braidcast {
@@ -23,16 +21,19 @@ class DatagramFramer {
   using Key = std::pair<const Part*, std::uint8_t>;
   struct Entry {
     PartPointer part;  // Keeps another part from taking the address.
-    std::uint8_t quarter_stream_id = 0;
     TimePoint use_time;
+    std::uint64_t use_sequence = 0;  // `use_count_` at that time.
     PacketMask copied_packets = 0;
     std::unique_ptr<Frame[]> frames;
   };
 
   Entry& find_or_add_entry(TimePoint now, const Part& part, std::uint8_t quarter_stream_id);
+  // Takes the memory of the least recently used entry, if that is idle or there are kMaxEntryCount.
+  std::unique_ptr<Frame[]> allocate_frames(TimePoint now);
 
-  std::list<Entry> entries_;  // The least recently used first.
-  absl::flat_hash_map<Key, std::list<Entry>::iterator> entries_by_key_;
+  // Uses far outnumber replacements, so a replacement searches it, and a use updates no order.
+  absl::flat_hash_map<Key, Entry> entries_;
+  std::uint64_t use_count_ = 0;
   Bytes message_frame_;
   std::vector<ByteView> frames_;
 };
