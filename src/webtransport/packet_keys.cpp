@@ -35,6 +35,21 @@ std::uint8_t get_protected_bits(ByteView packet) { return has_long_header(packet
 
 std::size_t get_number_size(std::uint8_t first_byte) { return (first_byte & 3) + 1; }
 
+// In packets. The frames are shared by all sessions, and a network card has last read the output, so both miss the
+// cache.
+constexpr std::size_t kPrefetchDistance = 3;
+
+void prefetch_packet(ByteView frames, const std::uint8_t* output) {
+  prefetch_memory(frames.data(), frames.size());
+  for (std::size_t offset = 0; offset < frames.size(); offset += kCacheLineSize) {
+#ifdef __x86_64__
+    asm volatile("prefetchw %0" : : "m"(output[offset]));  // The builtin needs -mprfchw. Older processors ignore it.
+#else
+    __builtin_prefetch(output + offset, 1);
+#endif
+  }
+}
+
 }  // namespace
 
 InitialSecrets derive_initial_secrets(ByteView destination_id) {
@@ -71,6 +86,8 @@ void PacketEncryptor::encrypt_packets(ByteView header, std::span<const PacketPay
   const std::size_t count = payloads.size();
   if (count > kMaxBatchPacketCount || get_key_use_count() + std::ssize(payloads) > kConfidentialityLimit)
     throw std::logic_error("payloads exceed kMaxBatchPacketCount or kConfidentialityLimit");
+  for (std::size_t index = 0; index < std::min(count, kPrefetchDistance); ++index)
+    prefetch_packet(payloads[index].frames, output + index * segment_size);
   // All nonces and headers are prepared first, and outside `output`. The cipher's masked loads and stores defeat store
   // forwarding, so each packet would otherwise wait until the previous one has left the store buffer.
   std::array<GcmNonce, kMaxBatchPacketCount> nonces;
@@ -87,6 +104,8 @@ void PacketEncryptor::encrypt_packets(ByteView header, std::span<const PacketPay
     key_.write_nonce(number, nonces[index]);
   }
   for (std::size_t index = 0; index < count; ++index) {
+    if (const std::size_t later_index = index + kPrefetchDistance; later_index < count)
+      prefetch_packet(payloads[later_index].frames, output + later_index * segment_size);
     const std::size_t header_size = header.size() + payloads[index].number_size;
     key_.get_cipher().encrypt_message(nonces[index], {headers[index].data(), header_size}, payloads[index].frames,
                                       output + index * segment_size + header_size);
