@@ -16,9 +16,22 @@ constexpr std::size_t kMaxAnsweredChallengeCount = 4;  // Of one packet.
 constexpr std::size_t kMaxReliableFrameCount = 64;
 // The event loop may run a timer this late, and kMaxAckDelay includes that.
 constexpr Duration kTimerGranularity = 5ms;
+// Waits only for a reply that the ACK frame can join, and not for the next burst.
+constexpr Duration kShortAckDelay = 20ms;
+// A quarter of a client's smallest congestion window. More is acknowledged within kShortAckDelay.
+constexpr std::size_t kMaxUnacknowledgedSize = 600;
+// After that many calls of probe_peer, the peer's own probe timeout has expired.
+constexpr std::uint8_t kMaxProbeCount = 3;
 // An update derives two keys. RFC 9001, Section 6.5 asks for three probe timeouts between updates, but a client
 // controls that duration. It repeats a packet that came too early.
 constexpr Duration kMinKeyUpdateInterval = 100ms;
+
+// A client waits for the acknowledgement of neither its datagrams nor the frames that it adds to its own ACK frames.
+Duration select_ack_delay(EncryptionLevel level, const QuicFrame& frame) {
+  if (level != EncryptionLevel::kApplication || is_any_frame_of<StreamFrame>(frame)) return {};
+  return is_any_frame_of<DatagramFrame, PingFrame, StreamControlFrame>(frame) ? kMaxAckDelay - kTimerGranularity
+                                                                              : kShortAckDelay;
+}
 
 }  // namespace
 
@@ -115,6 +128,12 @@ void QuicConnection::receive_protected_packet(TimePoint now, const Endpoint& sou
   if (const QuicError error = receive_frames(packet, decrypted->frames); error != QuicError::kNone)
     return send_close(now, error);
   if (is_closed_) return;
+  if (packet.ack_delay != Duration::max()) {
+    const bool is_urgent = decryptor.get_update_count() != update_count ||
+                           space->received_packets.get_unacknowledged_size() + bytes.size() > kMaxUnacknowledgedSize;
+    space->received_packets.request_ack(
+        now + (is_urgent ? std::min(packet.ack_delay, kShortAckDelay) : packet.ack_delay), bytes.size());
+  }
   if (!packet.is_probing && decrypted->number > largest_number) {  // RFC 9000, Section 9.3.
     if (source != path_.get_address()) {
       change_path(packet, source);
@@ -132,10 +151,8 @@ QuicError QuicConnection::receive_frames(ReceivedPacket& packet, ByteView frames
     const std::optional<QuicFrame> frame = take_quic_frame(frames);
     if (!frame) return QuicError::kFrameEncoding;
     packet.is_probing &= is_any_frame_of<PaddingFrame, NewConnectionIdFrame, PathFrame>(*frame);
-    if (!is_any_frame_of<PaddingFrame, AckFrame>(*frame)) {
-      const bool may_delay_ack = packet.level == EncryptionLevel::kApplication && !is_any_frame_of<StreamFrame>(*frame);
-      packet.space.received_packets.request_ack(packet.time + (may_delay_ack ? kMaxAckDelay - kTimerGranularity : 0s));
-    }
+    if (!is_any_frame_of<PaddingFrame, AckFrame>(*frame))
+      packet.ack_delay = std::min(packet.ack_delay, select_ack_delay(packet.level, *frame));
     if (const QuicError error = receive_frame(packet, *frame); error != QuicError::kNone) return error;
     if (is_stream_blocked_) return QuicError::kInternal;
     if (application_.reliable_frames.get_frame_count() > kMaxReliableFrameCount) return QuicError::kConnectionIdLimit;
@@ -206,6 +223,14 @@ QuicError QuicConnection::receive_stream_data(const StreamFrame& frame) {
 }
 
 void QuicConnection::write_stream(const StreamData& data) { is_stream_blocked_ |= !streams_.write_data(data); }
+
+void QuicConnection::probe_peer() {
+  if (handshake_ || application_.reliable_frames.get_frame_count() > 0 || probe_count_ == kMaxProbeCount) return;
+  ++probe_count_;
+  // The answer to a PING elicits no acknowledgement, and ngtcp2 detects no loss from such a packet.
+  application_.reliable_frames.add_frame(encode_quic_frame({QuicFrameType::kPathChallenge}, generate_path_challenge()));
+  needs_flush_ = true;
+}
 
 void QuicConnection::change_path(const ReceivedPacket& packet, const Endpoint& source) {
   // RFC 9000, Section 9.3.3: if an attacker has forwarded the packet, the peer's answer returns to the old path.

@@ -29,6 +29,9 @@ class QuicConnection {
   std::optional<std::int64_t> open_unidirectional_stream() { return streams_.open_unidirectional_stream(); }
   // Only the observer may call it, while a packet is being received.
   void write_stream(const StreamData& data);
+  // Elicits a packet whose acknowledgement shows the peer that its earlier ones were lost, before its probe timeout,
+  // which includes kMaxAckDelay. Does nothing while a reliable frame is in flight.
+  void probe_peer();
   // Sends each of the DATAGRAM `frames` in its own packet, at once. What cannot be sent is lost, as on a network.
   void send_datagrams(TimePoint now, std::span<const ByteView> frames);
   // Firefox keeps only 10 datagrams of one read, and UDP_GRO makes a whole burst one read on a fast link. From now on
@@ -54,6 +57,7 @@ class QuicConnection {
     QuicConnectionId destination_id;
     bool is_probing = true;  // RFC 9000, Section 9.1.
     bool has_ack = false;
+    Duration ack_delay = Duration::max();  // Unless it elicits an acknowledgement.
     absl::InlinedVector<ByteView, 4> datagrams;
     absl::InlinedVector<ByteView, 4> challenges;
   };
@@ -102,6 +106,7 @@ class QuicConnection {
   bool is_stream_blocked_ = false;
   bool limits_coalescing_ = false;
   bool has_sent_since_receipt_ = false;
+  std::uint8_t probe_count_ = 0;
   PeerPath path_;
   QuicRttEstimator rtt_;
   PeerParameters peer_;

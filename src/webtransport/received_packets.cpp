@@ -48,6 +48,7 @@ void ReceivedPackets::append_ack_frame(TimePoint now, Bytes& output) const {
 
 void ReceivedPackets::record_sent_ack() {
   ack_deadline_ = kNever;
+  unacknowledged_size_ = 0;
   has_unreported_packets_ = false;
 }
 

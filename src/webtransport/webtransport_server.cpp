@@ -15,7 +15,7 @@ constexpr Duration kIdleTimeout = 30s;
 // With more unauthenticated sessions, a client must prove its address before it costs a TLS handshake.
 constexpr std::size_t kMaxUnvalidatedCount = 128;
 // A peer can provoke acknowledgements and path responses. Those beyond this rate, and beyond one for each burst, are
-// TrafficClass::kExcess. That is more than one for each kMaxAckDelay.
+// TrafficClass::kExcess. That is more than one in 25 ms.
 constexpr DataRate kOwnPacketRate = DataRate::from_kbps(32);
 constexpr DataSize kOwnPacketBucketSize{8000};
 constexpr DataSize kAckSize{100};
@@ -67,6 +67,7 @@ class WebTransportServer::Session : private QuicObserver {
     arrival_time_ = packet.arrival_time;
     connection_.receive_packet(now, packet.source, packet.payload);
     if (const auto reason = http3_.get_close_reason()) connection_.close_connection(now, *reason);
+    if (!is_accepted_) connection_.probe_peer();  // Its CONNECT request may be lost.
     update_timeout(now);
   }
 

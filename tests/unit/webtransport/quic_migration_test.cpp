@@ -168,6 +168,7 @@ TEST_F(QuicMigrationTest, FollowsTheKeyUpdatesOfThePeer) {
   for (int count = 0; count < 4; ++count) {
     ASSERT_EQ(ngtcp2_conn_initiate_key_update(client, to_timestamp(now)), 0) << count;
     exchange_packets();
+    exchange_packets();  // It also waits for three probe timeouts, which include kMaxAckDelay.
   }
   EXPECT_EQ(server.get_session_count(), 1U);
 }

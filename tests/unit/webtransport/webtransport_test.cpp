@@ -171,6 +171,44 @@ TEST_F(WebTransportTest, BurstIsOneMessageAndEveryByteCountsAgainstTheCap) {
   EXPECT_EQ(charged_size, server_host.sent_size);
 }
 
+TEST_F(WebTransportTest, AcknowledgementsJoinTheBursts) {
+  client_profile = ClientProfile::kChromium;
+  Client& client = connect_client();
+  advance_time(1s);
+  const int message_count = server_host.message_count;
+  for (int index = 0; index < 20; ++index) {
+    client.send_message(kHello);
+    advance_time(kOneWayDelay + 200ms);
+    send_media(client.endpoint);
+  }
+  EXPECT_EQ(server_host.message_count - message_count, 20);
+  EXPECT_EQ(server_host.received.size(), 21U);
+}
+
+TEST_F(WebTransportTest, AcknowledgesBeforeTheClientsCongestionWindowFills) {
+  Client& client = connect_client();
+  advance_time(1s);
+  const int message_count = server_host.message_count;
+  for (std::size_t size = 0; size < kMaxMessageSize; size += kHello.size()) client.send_message(kHello);
+  advance_time(kOneWayDelay + 30ms);
+  EXPECT_EQ(server_host.message_count - message_count, 1);
+}
+
+// Without probe_peer, it would wait for its probe timeout, which includes kMaxAckDelay.
+TEST_F(WebTransportTest, ClientRepeatsALostConnectRequestBeforeItsProbeTimeout) {
+  client_profile = ClientProfile::kChromium;
+  add_client();
+  advance_time(2 * kOneWayDelay + 50ms);
+  for (Packet& packet : packets) {  // Only the Initial and Handshake packets arrive.
+    ByteView rest = packet.payload;
+    while (!rest.empty() && has_long_header(rest)) rest = rest.subspan(parse_long_header(rest).value().packet_size);
+    packet.payload.resize(packet.payload.size() - rest.size());
+  }
+  std::erase_if(packets, [](const Packet& packet) { return packet.payload.empty(); });
+  advance_time(9 * kOneWayDelay + 50ms);
+  EXPECT_EQ(server_host.received.size(), 1U);
+}
+
 TEST_F(WebTransportTest, LossDoesNotLimitTheRate) {
   const Client& client = connect_client();
   loss = 0.1;
