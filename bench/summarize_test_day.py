@@ -19,9 +19,12 @@ BUILD_DIRECTORY = Path(__file__).parent.parent / "build"
 PHASES = {"joins": range(0, 20), "steady": range(20, 25), "seeder kills": range(25, 35), "takeover": range(35, 42),
           "after": range(42, 60)}
 FULL_AUDIENCE = range(20, 60)
+WHOLE_RUN = range(1000)
 LOAD_SECONDS = range(2, 11)  # From the start of udp_load.py.
 MAX_JOIN_S = 5  # A longer join misses one segment a second.
 MIN_AVAILABLE_CORES = 0.8
+# The least work of a viewer and its seeders beyond the bare load. See journal/where-the-time-goes.md.
+MIN_CORES_PER_VIEWER = 0.0003
 PROCESS_KINDS = "viewers", "seeders", "publisher", "tunnel", "supervisor", "sampler", "load"
 
 
@@ -55,11 +58,20 @@ class Machine:
         start_s = self.samples["load_start_s"]
         return range(start_s + LOAD_SECONDS.start, start_s + LOAD_SECONDS.stop)
 
+    def compute_limit_cores(self) -> float:
+        return self.compute_busy_cores(self.get_load_seconds()) + MIN_CORES_PER_VIEWER * len(self.records["joins"])
+
     def list_skip_seconds(self) -> list[int]:
         return sorted(map(int, self.records["skip_counts"]))
 
-    def count_skips(self, seconds: range = range(1000)) -> int:
+    def count_skips(self, seconds: range = WHOLE_RUN) -> int:
         return sum(self.records["skip_counts"].get(str(second), 0) for second in seconds)
+
+    def count_missed_segments(self) -> float:
+        """A viewer reports no skip before it has started."""
+        waits_s = (min(to_seconds(play_ms), FULL_AUDIENCE.stop) - join_ms / 1000
+                   for join_ms, play_ms in self.records["joins"])
+        return float(self.count_skips() + sum(max(wait_s - MAX_JOIN_S, 0) for wait_s in waits_s))
 
     def count_plays(self, seconds: range) -> int:
         return sum(count for time_ms, count in self.records["plays"] if time_ms // 1000 in seconds)
@@ -126,13 +138,30 @@ def print_result(report: dict[str, Any], machines: list[Machine], publishers: li
         ["By reason", ", ".join(f"{count:,} `{name}`" for name, count in report["skips_by_reason"].items() if count)],
         ["Violations", violations or "none"],
         ["Machines with skips", sum(machine.count_skips() > 0 for machine in machines)],
-        [f"Machines with {MIN_AVAILABLE_CORES} cores available in every second",
-         sum(map(Machine.has_available_cores, machines))],
         ["Overhead", report["overhead_ratio"]],
         ["Largest other processes, cores", ", ".join(f"{cores:.2f} `{kind}`" for cores, kind in other_cores[:-4:-1])],
         ["Latest launch, s", max(machine.samples["launch_s"] for machine in machines + publishers)],
         ["Busy cores of the publishers' machines",
          ", ".join(f"{each.compute_process_cores(PROCESS_KINDS, FULL_AUDIENCE):.2f}" for each in publishers)]])
+
+
+def print_availability_groups(machines: list[Machine], interface: str) -> None:
+    def make_row(name: str, group: list[Machine]) -> list[str | float]:
+        missed_count = round(sum(map(Machine.count_missed_segments, group)))
+        segment_count = missed_count + sum(machine.count_plays(WHOLE_RUN) for machine in group)
+        busy_cores = fmean(machine.compute_busy_cores(FULL_AUDIENCE) for machine in group)
+        limit_cores = fmean(map(Machine.compute_limit_cores, group))
+        sent_rates = [machine.compute_rate([f"{interface}/tx_kb"], PHASES["steady"]) for machine in group]
+        return [name, len(group), sum(machine.count_missed_segments() > 0 for machine in group),
+                f"{missed_count:,} of {segment_count:,} ({missed_count / max(segment_count, 1):.2g})",
+                busy_cores, limit_cores, busy_cores / limit_cores,
+                ", ".join(f"{compute_quantile(sent_rates, ratio):.0f}" for ratio in (0, 0.5, 1))]
+
+    groups = {f"{MIN_AVAILABLE_CORES} in every second": list(filter(Machine.has_available_cores, machines)),
+              "Fewer": [machine for machine in machines if not machine.has_available_cores()]}
+    print_table(["available cores", "machines", "with missed segments", "missed", "busy cores", "limit", "ratio",
+                 "MB/s sent before the first kill: least, median, most"],
+                (make_row(name, group) for name, group in groups.items() if group))
 
 
 def print_durations(machines: list[Machine], publishers: list[Machine]) -> None:
@@ -239,19 +268,13 @@ def print_time_split(machines: list[Machine], interface: str) -> None:
 
 
 def print_machine_groups(machines: list[Machine], interface: str) -> None:
-    def count_missed_segments(machine: Machine) -> float:
-        """A viewer reports no skip before it has started."""
-        waits_s = (min(to_seconds(play_ms), FULL_AUDIENCE.stop) - join_ms / 1000
-                   for join_ms, play_ms in machine.records["joins"])
-        return float(machine.count_skips() + sum(max(wait_s - MAX_JOIN_S, 0) for wait_s in waits_s))
-
-    ranked = sorted(machines, key=count_missed_segments)
+    ranked = sorted(machines, key=Machine.count_missed_segments)
     bounds = {"best 10%": (0, 0.1), "first 90%": (0, 0.9), "last 10%": (0.9, 1), "last 1%": (0.99, 1)}
     groups = {name: ranked[int(low * len(ranked)):int(high * len(ranked))] for name, (low, high) in bounds.items()}
     groups[f"{MIN_AVAILABLE_CORES} cores in every second"] = list(filter(Machine.has_available_cores, machines))
     groups = {name: group for name, group in groups.items() if group}
     measures: dict[str, Callable[[Machine], float]] = {
-        "Segments missed in the whole run": count_missed_segments,
+        "Segments missed in the whole run": Machine.count_missed_segments,
         "Viewers that never started": lambda machine: machine.list_join_durations_s().count(math.inf),
         "Share with a killed seeder": lambda machine: any(each["end_time"] < FULL_AUDIENCE.stop * 1000
                                                           for each in machine.records["seeders"]),
@@ -285,6 +308,7 @@ def main() -> None:
     machines = [host for host in hosts if host.records["joins"]]
     publishers = [host for host in hosts if host.records["publications"]]
     print_result(json.loads(options.report.read_text()), machines, publishers)
+    print_availability_groups(machines, options.interface)
     print_durations(machines, publishers)
     print_time_split(machines, options.interface)
     print_machine_groups(machines, options.interface)

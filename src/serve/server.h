@@ -45,8 +45,6 @@ class Server final : public ContentSink {
   // For a driver that measures its thread, at least every 100 ms. Grants and the advertised load then follow the CPU
   // where it is scarcer than the upload cap, and an overload sheds viewers.
   void record_thread_times(TimePoint now, const ThreadTimes& times);
-  // Advertises at least this utilization, from 0 to 1, so that clients prefer other servers. It refuses no client.
-  void set_min_utilization(double utilization) { min_utilization_ = utilization; }
   // The driver then calls set_upload_budget, which alone limits the send rate.
   void set_upload_cap(TimePoint now, DataRate upload_cap);
   [[nodiscard]] DataRate get_upload_cap() const { return upload_cap_; }
@@ -168,7 +166,6 @@ class Server final : public ContentSink {
   GrantLedger ledger_;
   PacedOutput output_;
   CpuEstimator cpu_;
-  double min_utilization_ = 0;
   SheddingOrder shedding_order_;
   HelloFilter hello_filter_;
   HelloFilter reset_filter_;                 // The same for the requests of unknown connections, and their Resets.

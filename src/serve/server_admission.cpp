@@ -341,7 +341,7 @@ bool Server::shed_connection(TimePoint now) {
 
 ServerLoad Server::get_load(TimePoint now) const {
   const float max_utilization = has_startup_backlog() ? kMaxHandshakeUtilization : 1;
-  const double utilization = std::max({ledger_.get_utilization(), cpu_.get_core_utilization(), min_utilization_});
+  const double utilization = std::max(ledger_.get_utilization(), cpu_.get_core_utilization());
   return {.utilization = std::min(static_cast<float>(utilization), max_utilization),
           .excess_loss = static_cast<float>(estimator_.get_excess_loss()),
           .is_draining = host_state_.is_draining,

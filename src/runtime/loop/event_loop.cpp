@@ -90,8 +90,7 @@ void EventLoop::request_stop() {
 
 void EventLoop::wait_for_events() {
   if (poll_interval_ > Duration{} && !std::exchange(skips_poll_interval_, false)) {
-    const Duration phase = aligns_polls_ ? poll_time_.time_since_epoch() % poll_interval_ : Duration{};
-    const Duration sleep_duration = std::max(poll_time_ - phase + poll_interval_ - read_clock(), Duration{});
+    const Duration sleep_duration = std::max(poll_time_ + poll_interval_ - read_clock(), Duration{});
     std::this_thread::sleep_for(sleep_duration);
     idle_time_ += sleep_duration;
   }

@@ -78,8 +78,6 @@ class EventLoop {
   // Descriptors that were readable at this time are handled before the timers of the current iteration.
   [[nodiscard]] TimePoint get_poll_time() const { return poll_time_; }
   void set_poll_interval(Duration interval) { poll_interval_ = interval; }
-  // Starts iterations at the clock's multiples of the poll interval, so that such loops wake the machine together.
-  void align_polls() { aligns_polls_ = true; }
   // Starts the next iteration at once.
   void skip_poll_interval() { skips_poll_interval_ = true; }
   // The total time for which the loop chose to wait. A wakeup that comes late adds nothing to it.
@@ -95,7 +93,6 @@ class EventLoop {
 
   Duration poll_interval_;
   TimePoint poll_time_ = kDistantPast;
-  bool aligns_polls_ = false;
   bool skips_poll_interval_ = false;
   Duration idle_time_{};
   FileDescriptor epoll_;

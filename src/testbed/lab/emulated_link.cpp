@@ -147,15 +147,12 @@ PathProfile EmulatedLink::get_path(const Endpoint& peer) {
 }
 
 Duration EmulatedLink::compute_outbound_delay(const PathProfile& path) const {
-  const Duration link_rtt = config_.absorbs_driver_delay ? Duration{} : config_.condition.link.rtt;
-  return std::max((link_rtt + path.rtt) / 2 - config_.polling_delay, Duration{0});
+  return std::max((config_.condition.link.rtt + path.rtt) / 2 - config_.polling_delay, Duration{0});
 }
 
-TimePoint EmulatedLink::compute_downlink_time(TimePoint now, const Datagram& datagram, const PathProfile& path) const {
-  const Duration link_rtt = config_.condition.link.rtt;
-  if (config_.absorbs_driver_delay) return std::min(datagram.arrival_time, now) + link_rtt + path.rtt / 2;
+TimePoint EmulatedLink::compute_downlink_time(TimePoint now, const PathProfile& path) const {
   // The driver was late to read the packet, and will be late to deliver it.
-  return now + std::max((link_rtt + path.rtt) / 2 - 2 * config_.polling_delay, Duration{0});
+  return now + std::max((config_.condition.link.rtt + path.rtt) / 2 - 2 * config_.polling_delay, Duration{0});
 }
 
 Datagram EmulatedLink::share_packet(const Datagram& datagram) const {
@@ -172,7 +169,7 @@ void EmulatedLink::receive_datagram(TimePoint now, const Datagram& received_data
       (path.loss_ratio > 0 && random_.draw_bernoulli(path.loss_ratio))) {
     return;
   }
-  const LinkTime time = to_link_time(compute_downlink_time(now, datagram, path));
+  const LinkTime time = to_link_time(compute_downlink_time(now, path));
   const Part* part = datagram.origin;
   const PacketMask packet = PacketMask{1}
                             << (part ? (datagram.payload.data() - part->get_packets(0).data()) / kPacketSize : 0);
@@ -187,7 +184,7 @@ void EmulatedLink::receive_datagram(TimePoint now, const Datagram& received_data
   InboundRun& run = *free_runs_.back();
   free_runs_.pop_back();
   run.source = datagram.source;
-  run.socket_delay = config_.absorbs_driver_delay ? Duration{} : now - std::min(datagram.arrival_time, now);
+  run.socket_delay = now - std::min(datagram.arrival_time, now);
   run.packets = packet;
   if (part != nullptr) {
     run.part = part->shared_from_this();
@@ -243,10 +240,9 @@ void EmulatedLink::deliver_inbound_packets(TimePoint now) {
     deliveries_.pop_front();
     if (!is_blocked(run->source)) {
       // The part of a copied packet may have become complete during its delay.
-      delivery_time_ = config_.absorbs_driver_delay ? std::max(delivery_time_, to_time_point(time)) : now;
       NodeDecorator::receive_datagram(
-          delivery_time_, share_packet({run->source, run->part ? run->part->get_packets(packet_index) : run->payload,
-                                        run->part.get(), to_time_point(time) - run->socket_delay}));
+          now, share_packet({run->source, run->part ? run->part->get_packets(packet_index) : run->payload,
+                             run->part.get(), to_time_point(time) - run->socket_delay}));
     }
     if (--run->pending_count == 0) release_run(*run);
   }
@@ -256,7 +252,6 @@ void EmulatedLink::process_timeouts(TimePoint now) {
   sent_parts_.clear();
   replay_timeouts(now);
   deliver_inbound_packets(now);
-  delivery_time_ = now;
   send_due_bursts(to_link_time(now));
   if (NodeDecorator::get_next_timeout() <= now) NodeDecorator::process_timeouts(now);
   // The gap between two probes measures this link, so one that is due before the driver's next poll is awaited here.
@@ -287,7 +282,7 @@ TimePoint EmulatedLink::get_next_timeout() const {
   return timeout;
 }
 
-void EmulatedLink::begin_shutdown(TimePoint now) { NodeDecorator::begin_shutdown(node_time_ = delivery_time_ = now); }
+void EmulatedLink::begin_shutdown(TimePoint now) { NodeDecorator::begin_shutdown(node_time_ = now); }
 
 void EmulatedLink::send_burst(const Burst& burst) {
   if (is_blocked(burst.destination) || finished_event_) return;

@@ -19,10 +19,6 @@ struct EmulatedLinkConfig {
   // Calls the node at each timeout that passed while the driver slept, with that time as `now`. A seeder's pacing loses
   // rate if it is called over 2 ms late. Requires a node whose only inputs pass through the link.
   bool replays_timeouts = false;
-  // Keeps a late driver from distorting the link: a packet's delay counts from its `arrival_time`, the node gets it
-  // with the time at which it left the link, and the inbound direction has the whole round trip, so that no outbound
-  // packet waits for the driver. The node acts as on a symmetric link, half a round trip later. See journal/density.md.
-  bool absorbs_driver_delay = false;
   std::vector<Endpoint> publishers;          // For `condition.is_isolated_from_publisher`.
   std::vector<Endpoint> other_site_servers;  // For `condition.is_split`.
   VerifiedPartCache* part_cache = nullptr;   // Optional. The link then queues references to its packets, not copies.
@@ -79,7 +75,7 @@ class EmulatedLink : public NodeDecorator {
   [[nodiscard]] bool is_blocked(const Endpoint& peer) const;
   [[nodiscard]] PathProfile get_path(const Endpoint& peer);
   [[nodiscard]] Duration compute_outbound_delay(const PathProfile& path) const;
-  [[nodiscard]] TimePoint compute_downlink_time(TimePoint now, const Datagram& datagram, const PathProfile& path) const;
+  [[nodiscard]] TimePoint compute_downlink_time(TimePoint now, const PathProfile& path) const;
   [[nodiscard]] Datagram share_packet(const Datagram& datagram) const;
   void replay_timeouts(TimePoint now);
   static void insert_step(std::deque<InboundStep>& steps, const InboundStep& step);
@@ -96,8 +92,7 @@ class EmulatedLink : public NodeDecorator {
   LinkDirection downlink_;
   std::optional<RenoFlows> tcp_flows_;
   std::optional<std::pair<Endpoint, PathProfile>> last_path_;
-  TimePoint node_time_ = kDistantPast;      // The latest that the node has seen.
-  TimePoint delivery_time_ = kDistantPast;  // The node gets no packet with an earlier time.
+  TimePoint node_time_ = kDistantPast;  // The latest that the node has seen.
   bool is_replaying_ = false;
   LinkTime last_downlink_time_ = -kLinkNever;
   // Both are ordered by time.

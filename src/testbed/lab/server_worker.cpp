@@ -1,8 +1,6 @@
 #include "publisher/publisher.h"
-#include "runtime/seeder/core_monitor.h"
 #include "seeder/seeder.h"
 #include "testbed/check/audited_seeder.h"
-#include "testbed/lab/machine_load.h"
 #include "testbed/lab/recorded_node.h"
 #include "testbed/lab/worker.h"
 #include "testbed/scenario/check_inputs.h"
@@ -10,8 +8,6 @@
 
 namespace braidcast {
 namespace {
-
-constexpr Duration kLoadInterval = 250ms;
 
 // The socket and the emulated link of a server.
 struct ServerSocket {
@@ -82,28 +78,12 @@ class SeederWorker : public ServerWorker {
         recorder_(context.get_collector(),
                   make_seeder_profile(context.get_world(), command.node, config_.advertised_endpoint),
                   read_true_time()),
-        seeder_([this](NodeOutput& output) { return create_seeder(output); }, derive_seeder_keys(context.get_world()),
-                recorder_, *this),
-        load_timer_(context.get_loop(), [this] { advertise_machine_load(); }) {
+        seeder_([this](NodeOutput& output) { return std::make_unique<Seeder>(config_, output); },
+                derive_seeder_keys(context.get_world()), recorder_, *this) {
     start_node(seeder_);
-    // Hosts on one machine all have the same load.
-    if (!is_loopback_address(config_.advertised_endpoint)) advertise_machine_load();
   }
 
  private:
-  std::unique_ptr<Node> create_seeder(NodeOutput& output) {
-    auto seeder = std::make_unique<Seeder>(config_, output);
-    server_ = &seeder->get_server();
-    return seeder;
-  }
-
-  // Sending is half of a machine's network work, which starves its viewers long before it delays this small process.
-  void advertise_machine_load() {
-    const TimePoint now = read_clock();
-    server_->set_min_utilization(machine_load_.update_load(now, core_monitor_.read_busy_time(now)));
-    load_timer_.set_deadline(now + kLoadInterval);
-  }
-
   void add_record(WorkerSnapshot& snapshot) const override {
     snapshot.records.seeders.push_back(recorder_.get_record(read_true_time()));
   }
@@ -123,11 +103,7 @@ class SeederWorker : public ServerWorker {
   NodeIndex node_;
   SeederConfig config_;
   SeederRecorder recorder_;
-  Server* server_ = nullptr;  // Of `seeder_`.
   AuditedSeeder seeder_;
-  CoreMonitor core_monitor_;
-  MachineLoad machine_load_;
-  Timer load_timer_;
 };
 
 class PublisherWorker : public ServerWorker {

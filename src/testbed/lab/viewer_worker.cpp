@@ -49,7 +49,6 @@ struct ViewerSocket {
   ViewerSocket(WorkerContext& context, NodeIndex node, EmulatedLinkConfig link_config, EventHandler handle_event)
       : host(context.get_loop(),
              {.socket = {.local_endpoint = context.get_layout().get_viewer_endpoint(node),
-                         .uses_timestamps = link_config.absorbs_driver_delay,
                          .packets_per_datagram = context.get_layout().get_plan().packets_per_datagram,
                          .accepts_jumbo_datagrams = true},
               .handle_event = std::move(handle_event)}),
@@ -138,7 +137,6 @@ class LabViewer : public ViewerSocket, private RecordedNode {
                                       VerifiedPartCache* part_cache) {
     EmulatedLinkConfig config = context.make_link_config(command.node, command.condition);
     config.part_cache = part_cache;
-    config.absorbs_driver_delay = context.get_layout().get_plan().host_count > 1;
     config.downlink_trace = context.get_world().get_traced_link(command.node);
     config.downlink_trace.start_time += context.get_layout().get_start_time().time_since_epoch();
     config.observe_arrival = [this, observe_arrival = config.observe_arrival](TimePoint now, const Endpoint& source,

@@ -25,9 +25,7 @@ constexpr Duration kMaxSeederLateness = 2ms;
 Duration get_poll_interval(const LabLayout& layout, NodeRole role) {
   const LabPlan& plan = layout.get_plan();
   // There is only one publisher, so its wakeups cost little.
-  if (role == NodeRole::kPublisher) return std::min(plan.poll_interval, kBusyPollInterval);
-  // With several hosts, a viewer's link absorbs the delay of a poll. That of a seeder would cause repeated requests.
-  return plan.poll_interval * (role == NodeRole::kViewer && plan.host_count > 1 ? 2 : 1);
+  return role == NodeRole::kPublisher ? std::min(plan.poll_interval, kBusyPollInterval) : plan.poll_interval;
 }
 
 std::string receive_message(MessageChannel& channel) {
@@ -45,7 +43,6 @@ WorkerContext::WorkerContext(const LabLayout& layout, NodeRole role, MessageChan
       loop_(get_poll_interval(layout, role)),
       collector_(layout.list_check_configs()),
       usage_{.role = role} {
-  if (layout.get_plan().host_count > 1) loop_.align_polls();
   for (NodeIndex node = 0; node < get_world().get_seeders().end; ++node)
     servers_[layout.get_server_endpoint(node)] = node;
 }

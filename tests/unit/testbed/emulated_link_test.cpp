@@ -131,30 +131,6 @@ TEST_F(EmulatedLinkTest, DelaysAndSerializesInboundPackets) {
   EXPECT_NEAR(to_milliseconds(probe.arrival_times.back().time_since_epoch()), 1051, 0.01);
 }
 
-TEST_F(EmulatedLinkTest, AbsorbsADriverDelayAndKeepsTheRoundTrip) {
-  // 1 ms per packet, and a queue of 20, which the packets would overflow if they entered it when they were read.
-  const NodeCondition condition{
-      .link = {.downlink = DataSize{kPacketSize + 28} / 1ms, .queue_limit = 20500us, .rtt = 60ms}};
-  link.emplace(probe, EmulatedLinkConfig{.condition = condition, .absorbs_driver_delay = true}).attach_node(probe);
-  link->send_burst(burst);
-  EXPECT_EQ(probe.packet_count, 40);
-  for (int index = 0; index < 40; ++index) {
-    datagram.arrival_time = TimePoint{1s} + index * 2ms;
-    link->receive_datagram(TimePoint{1080ms}, datagram);
-  }
-  link->process_timeouts(TimePoint{1100ms});
-  EXPECT_EQ(probe.arrival_times.size(), 20);
-  link->process_timeouts(TimePoint{1200ms});
-  ASSERT_EQ(probe.arrival_times.size(), 40);
-  for (int index = 0; index < 40; ++index)
-    EXPECT_NEAR(to_milliseconds(probe.arrival_times[index].time_since_epoch()), 1061 + 2 * index, 0.01);
-
-  // The node's time must not decrease for a packet that is read after its delay has passed.
-  link->receive_datagram(TimePoint{1300ms}, datagram);
-  link->process_timeouts(TimePoint{1300ms});
-  EXPECT_EQ(probe.arrival_times.back(), TimePoint{1200ms});
-}
-
 TEST_F(EmulatedLinkTest, SlowUplinkSpreadsABurstAndHoldsTheEndOfTheNode) {
   EmulatedLink& slow_link = create_link({.link = {.uplink = DataRate::from_mbps(2), .queue_limit = 1s}});
   slow_link.send_burst(burst);

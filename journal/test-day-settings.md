@@ -1,0 +1,98 @@
+# Test day's settings and datagrams
+
+## Problem
+
+`lab --hosts` differed from `lab` on one machine in several ways ([density.md](density.md)), and only their author had judged them. [where-the-time-goes.md](where-the-time-goes.md) also left two questions: why some
+machines sent 1.6 times as much as the others, and how much fewer datagrams can gain. The model that judged the differences here had written none of them.
+
+## Questions for real machines
+
+One machine has neither a software network nor stolen time, and those are why the differences exist.
+
+1. Which of them change skips or busy cores? Twenty machines of 2 cores are the fewest of which several are slow.
+2. Does the advertised machine load cause the uneven sending? That needs machines of one core, which 100 viewers nearly saturate. Thirty show a tenth that differs.
+3. Without those differences, does the product pass on 40 machines of 2 cores? Do jumbo datagrams or the clock tolerance hide anything there?
+
+All figures are from real virtual machines unless they say otherwise. Their speeds differ by up to a factor of 2, and their network is a user-space tunnel. No machine was excluded or replaced.
+
+## The links and polls
+
+38a0f955 with a switch for each difference, on 20 machines of 2 cores: 3,600 viewers, 54 seeders, seeder kills and a publisher kill. Each row ran twice, in alternation. Every machine had 0.8 cores available in every second.
+
+| settings | skipped, of about 187,000 | `recovery` violations | busy cores | datagrams a second |
+| --- | --- | --- | --- | --- |
+| Those of 0.4.0 | 1, 0 | 0, 0 | 1.18, 1.20 | 4,106, 4,096 |
+| Without the advertised machine load | 0, 0 | 0, 0 | 1.19, 1.20 | 4,068, 4,112 |
+| and with one machine's links, and viewers that poll every 8 ms | **52, 111** | 3, 4 | 1.21, 1.23 | 4,220, 4,346 |
+| and without aligned polls: the settings of one machine | **16, 79** | 0, 3 | 1.21, 1.22 | 4,253, 4,331 |
+
+In the first run of the last two rows, all skips followed the takeover, on machines whose workers were up to 210 to 360 ms late.
+
+## The advertised machine load
+
+The same commit on 30 machines of one core, with 100 viewers each and 0.4.0's links, twice in alternation.
+
+| seeders advertise | MB/s that a machine sent before any fault: least, median, most | skipped, of about 155,000 | violations |
+| --- | --- | --- | --- |
+| Their machine's load, if it is higher | **3, 53, 146** and 3, 49, 141 | 1,171 and 438 | 43 and 10 |
+| Only their own | 17, 55, 70 and **43, 53, 64** | 13,731 and 10,997 | 290 and 355 |
+
+**This setting caused the uneven sending.** The machine's load was about twice the seeders' own, so it replaced theirs, and viewers evened out the machines' busy time instead of their traffic. The fastest machine sent 146 MB/s with
+0.40 busy cores. Without it, the rates follow the caps of 300 to 500 Mbit/s. On the 2-core machines, their standard deviation was 6 to 7% of the mean, against 8 to 9% with it.
+
+The guess that even sending would remove the tail was wrong: it multiplied the skips by 12 to 25, because slow machines then send a full share. So the viewers' ranking and load balancing have no defect here, and are unchanged.
+
+## The judgement
+
+| difference | does it make a check easier? | decision |
+| --- | --- | --- |
+| Links that hide a late process from its viewers | **Yes.** 1 skip in four runs with them, and 258 in four without. The document's claim that no check became easier considered only the shifted delay. | Removed. |
+| Viewers that skip every second poll | It needs those links, and saved 0.02 cores together with them. | Removed. |
+| Seeders that advertise their machine's load | **Yes**, by a factor of 12 to 25 on saturated machines. `seed` would not do it: its estimate counts at most nine times its own 0.05 cores. | Removed, with `Server::set_min_utilization`. |
+| Aligned polls | No, and they gained nothing. | Removed, with `EventLoop::align_polls`. |
+| Jumbo datagrams, bursts of 49 packets, and one datagram for a request's copies | Not by the comparison in [density.md](density.md#jumbo-datagrams). They stand in for a network card's segmentation. | Kept. |
+| A clock tolerance of 50 ms | By 50 ms, which the machines' clocks need. | Kept. |
+| Pings between the machines | No. They add traffic, and keep an overlay's links open as a real network's are. | Kept. |
+
+The links of one machine are harsher than a late `watch` process would find its own. A late worker reads a packet late, delivers it late and sends the next request late, and the bursts that it reads together queue in the emulated link.
+Counting the delay from the kernel's timestamp in all of `lab` would correct part of that. It was not done, because it would make every real-time test milder.
+
+The removed unit tests, `AbsorbsADriverDelayAndKeepsTheRoundTrip` and `MachineLoadTest`, covered only the removed code.
+
+## The datagrams
+
+Sent datagrams per viewer-second, from 21 to 25 s. Real processes on one machine: 800 viewers and 12 seeders of 38a0f955 as six hosts, with jumbo datagrams, counted at `sendmmsg`.
+
+| kind | count | the least possible |
+| --- | --- | --- |
+| Bursts of 45 packets or more | 9.1 | 9.5 |
+| Shorter bursts: urgent repairs, and the ends of segments | 2.3 | |
+| Requests with jobs | 5.7 | 4, one for each sender |
+| Polls after a lost request, and lone Statuses | 0.6 | |
+| Probes and their Welcomes | 0.8 | |
+| Replication | 0.5 | 0.2 |
+| The seeders' inventories, uplink probes, heartbeats and revocation queries | 1.3 | |
+| **Sum** | **20.3** | **13.7** |
+
+The real machines of 2 cores had 19.6 in the same period, and 25 in the 7 s after the publisher kill. With 100 viewers each they had 22.5, because the seeders' own messages count twice. The earlier 27 was that of overloaded machines, through a takeover.
+In the simulator, 1.65 of the requests are urgent repairs. Half of those keep the reserve for an outage of the home link, which [scheduler.md](scheduler.md) chose over their cost. A viewer wakes 27 times a second and schedules 18 times, for 11 bursts and 4 ranges.
+
+## What stands in the way of 1.2 times the limit
+
+The first run on 20 machines, in cores of one machine from 20 to 60 s, and the bare load on the same machines:
+
+| | test day | the limit | excess |
+| --- | --- | --- | --- |
+| The virtual machine's own network | 0.46 | 0.46 | 0 |
+| The tunnel | 0.29 | 0.18 | 0.11 |
+| System calls of viewers and seeders; the bare loop | 0.17 | 0.07 | 0.10 |
+| Computing: viewers with their links and records | 0.18 | 0.04 | 0.14 |
+| Computing: seeders | 0.06 | 0.02 | 0.04 |
+| The supervisor and the sampler | 0.02 | 0.01 | 0.01 |
+| **Busy** | **1.18** | **0.78** | **0.40** |
+
+1.2 times the limit is 0.94, so 0.24 must go. The two loads give the tunnel a cost of 39 µs for a datagram and 1.2 ms for a MB. With an estimated 15 µs of system calls, one datagram per viewer-second costs 0.011 cores, and **all six that are
+not strictly needed cost 0.07**. The estimate of 0.13 for 100 viewers was too high for these machines. Even the least number of datagrams would need all computing at its limit as well, which is a quarter of what it takes now.
+
+That computing is flat. In a profile of the viewers' process on one machine, scheduling had 22%, the rest of the viewer 22%, the emulated link and the records about 22%, the comparison of packets 5%, and the kernel 25%. No function of Braidcast had over 3%.
+The bare load also carries a tenth fewer bytes than any protocol could, because it has no headers, manifests, lost packets or replication. The limit was not raised for that.
