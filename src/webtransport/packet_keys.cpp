@@ -8,7 +8,7 @@
 #include <cstring>
 #include <stdexcept>
 
-#include "common/prefetch.h"
+#include "common/write_prefetch.h"
 #include "webtransport/gnutls_support.h"
 #include "webtransport/quic_packets.h"
 
@@ -41,13 +41,7 @@ constexpr std::size_t kPrefetchDistance = 3;
 
 void prefetch_packet(ByteView frames, const std::uint8_t* output) {
   prefetch_memory(frames.data(), frames.size());
-  for (std::size_t offset = 0; offset < frames.size(); offset += kCacheLineSize) {
-#ifdef __x86_64__
-    asm volatile("prefetchw %0" : : "m"(output[offset]));  // The builtin needs -mprfchw. Older processors ignore it.
-#else
-    __builtin_prefetch(output + offset, 1);
-#endif
-  }
+  prefetch_for_writing(output, frames.size());
 }
 
 }  // namespace

@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kMaxCatchUpDuration = 100ms;
 // A timeout that runs this long after the socket was polled may be for a datagram that has arrived since.
 constexpr Duration kMaxPollAge = 5ms;
-// Half the depth of PacedOutput's bucket. See journal/seeder-cost.md.
-constexpr Duration kMaxPollInterval = 4ms;
+// The depth of PacedOutput's bucket. A batch that empties it shortens the interval. See journal/browser-cost.md.
+constexpr Duration kMaxPollInterval = 8ms;
 
 }  // namespace
 
@@ -149,10 +149,12 @@ void NodeHost::receive_datagrams(const ViewerQueue* queue, int max_count) {
   Batches& batches = get_thread_batches();
   // Its batch of requests and acknowledgements takes microseconds, so one clock reading suffices.
   const bool is_connection_queue = queue != nullptr && queue == &viewer_queues_.front();
+  if (is_connection_queue) batches.receive.prefetch_slots(2 * connection_message_count_);
   for (int count = 0; count < max_count && socket_; count += ReceiveBatch::kMessageCapacity) {
     const TimePoint start_time = read_clock();
     const std::uint8_t* previous_end = nullptr;
     const auto datagrams = batches.receive.receive_datagrams(queue ? queue->socket : *socket_, max_count);
+    if (is_connection_queue && count == 0) connection_message_count_ = batches.receive.get_message_count();
     if (server_) server_->prefetch_connections(datagrams);
     if (tunnel_) tunnel_->prefetch_sessions(datagrams);
     TimePoint now = read_clock();

@@ -123,6 +123,7 @@ class NodeHost : public NodeOutput {
   bool is_shutting_down_ = false;
   TimePoint drain_time_ = kDistantPast;  // When the socket was last read until it was empty.
   bool is_overloaded_ = false;           // The socket has not been empty since the last attempt to catch up.
+  int connection_message_count_ = 0;     // Of the first batch in the last read of ReceiveQueue::kViewer.
   SocketStatistics statistics_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "common/write_prefetch.h"
 #include "runtime/loop/clock.h"
 #include "runtime/udp/control_value.h"
 
@@ -53,6 +54,14 @@ std::span<const Datagram> ReceiveBatch::receive_datagrams(const UdpSocket& socke
     split_message(messages_[index], slots_[index], socket);
   }
   return datagrams_;
+}
+
+void ReceiveBatch::prefetch_slots(int message_count) const {
+  for (int index = 0; index < std::min(message_count, kMessageCapacity); ++index) {
+    prefetch_for_writing(&payloads_[index * kBufferSize], 1);
+    prefetch_for_writing(&slots_[index], sizeof(Slot));
+    prefetch_for_writing(&messages_[index], sizeof(mmsghdr));
+  }
 }
 
 void ReceiveBatch::split_message(mmsghdr& message, const Slot& slot, const UdpSocket& socket) {

@@ -22,6 +22,11 @@ class ReceiveBatch {
   // Returns waiting datagrams, with coalesced (UDP_GRO) and jumbo ones split. They are valid until the next call.
   std::span<const Datagram> receive_datagrams(const UdpSocket& socket, int max_count = kMessageCapacity);
 
+  // A hint that the next call returns `message_count` short messages. Each has its own page, whose misses would
+  // otherwise follow one another in the kernel's copies.
+  void prefetch_slots(int message_count) const;
+
+  [[nodiscard]] int get_message_count() const { return message_count_; }
   // Whether the last call filled the batch, so that more datagrams may be waiting.
   [[nodiscard]] bool is_full() const { return message_count_ == max_count_; }
 
