@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/assert.h"
+#include "common/prefetch.h"
 
 namespace braidcast {
 namespace {
@@ -10,6 +11,16 @@ namespace {
 constexpr std::size_t kRecentCommitCount = 3;
 // A timeout that is overdue by this much means that the process was paused. Shorter delays are measured as jitter.
 constexpr Duration kPauseThreshold = 400ms;
+
+// A pass reads most of `state`, which a process with many clients has evicted from the cache since the last one.
+void prefetch_state(const FetchState& state) {
+  const auto prefetch_elements = [](const auto& list) { prefetch_memory(list.data(), std::span(list).size_bytes()); };
+  prefetch_memory(&state, sizeof state);
+  for (const auto& path : state.paths) prefetch_memory(path.get(), sizeof(Path));
+  prefetch_elements(state.subscription.downloads);
+  for (const auto& path : state.paths) prefetch_elements(path->get_jobs());
+  for (const Download& download : state.subscription.downloads) prefetch_elements(download.get_parts());
+}
 
 }  // namespace
 
@@ -266,6 +277,7 @@ void Fetcher::receive_commit(TimePoint now, const Commit& commit) {
 
 void Fetcher::process_timeouts(TimePoint now) {
   if (now < next_timeout_) return;
+  prefetch_state(state_);
   detect_pause(now);
   next_timeout_ = kNever;
   state_.link.update_rates(now, state_.paths, state_.subscription.profile.get_rate());
