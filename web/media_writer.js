@@ -19,6 +19,7 @@ const FILLED_AUDIO_DURATION = 0.5;
 // An audio decoder needs the frames before the first one that is heard. It starts with the video decoder if that is earlier.
 const AUDIO_PREROLL = 0.1;
 const MAX_UNSHOWN_FRAME_COUNT = 12;
+const DRAIN_TIMEOUT = 0.5;
 // A longer hole within this of the position shows that the browser has evicted media. Missing pictures leave shorter ones.
 const EVICTION_LOOKAHEAD = 0.2;
 const MAX_HOLE_DURATION = 0.3;
@@ -47,6 +48,8 @@ export class MediaWriter {
   #hasLeadIn = false;
   #hasAppended = false; // Since the latest seek.
   #isClearing = false;
+  /** @type {number | null} */
+  #drainTime = null; // When the draining of the video decoder began, in seconds of performance.now.
   #removalTime = 0;
   #rewritePosition = -Infinity; // Of the latest eviction.
   requestedPosition = NaN; // This and the next are of the latest seek.
@@ -132,6 +135,7 @@ export class MediaWriter {
     // Rounding must not select the picture before a keyframe.
     this.#pendingPosition = this.#removalTime = Math.max(position, (keyframe?.time ?? 0) + 0.001);
     this.#hasAppended = false;
+    this.#drainTime = null;
     this.#hasLeadIn = Boolean(keyframe?.lead_in);
     this.#videoReader = keyframe && new VideoReader(keyframe);
     const audioTime = Math.max(0, Math.min(this.#pendingPosition - AUDIO_PREROLL, keyframe?.time ?? Infinity));
@@ -151,10 +155,10 @@ export class MediaWriter {
     if (this.#videoReader?.isInterrupted || (this.#videoReader?.isEvicted && !this.#video.paused)) return this.rewriteMedia();
     const { position } = this;
     const isWaiting = this.#isWaiting;
-    const blockingFrame = this.#videoReader?.blockingFrame;
-    // An element waits a few frames before the end of its video.
-    const frameCount = isWaiting ? MAX_UNSHOWN_FRAME_COUNT : 1;
-    if (blockingFrame && position > blockingFrame.time - frameCount * blockingFrame.duration) return this.seekTo(blockingFrame.time);
+    // An element waits a few frames before the end of its video, unless its decoder is drained.
+    const now = performance.now() / 1000;
+    const isDraining = this.#canDrainDecoder && now < (this.#drainTime ??= now) + DRAIN_TIMEOUT;
+    if (this.#isNearBlockingFrame(isWaiting && !isDraining ? MAX_UNSHOWN_FRAME_COUNT : 1)) return this.seekTo(this.#videoReader.blockingFrame.time);
     const isPaused = this.#video.paused && this.#video.played.length > 0 && !this.isSeeking;
     if (!isPaused && this.#lacksWrittenMedia) {
       this.#rewritePosition = position;
@@ -174,6 +178,18 @@ export class MediaWriter {
     return this.#isIdle && !this.isSeeking && Math.abs(this.position - this.#rewritePosition) > MIN_REWRITE_INTERVAL &&
       this.hasWrittenUntil(start + MAX_HOLE_DURATION) &&
       Object.values(this.#buffers).some((buffer) => !buffer.hasPendingSamples && !buffer.hasMediaWithin(start, start + MAX_HOLE_DURATION));
+  }
+
+  /** @param {number} frameCount */
+  #isNearBlockingFrame(frameCount) {
+    const frame = this.#videoReader?.blockingFrame;
+    return frame !== undefined && this.position > frame.time - frameCount * frame.duration;
+  }
+
+  // The end of the source drains it. Later audio keeps the element from ending there, which would pause it.
+  get #canDrainDecoder() {
+    return this.#isNearBlockingFrame(MAX_UNSHOWN_FRAME_COUNT) && !this.isSeeking && this.#audioReader !== null &&
+      this.#timeline.audioEnd > this.#videoReader.blockingFrame.time + DRAIN_TIMEOUT;
   }
 
   #computeWriteDuration() {
@@ -228,8 +244,13 @@ export class MediaWriter {
 
   #maintainBuffers() {
     if (!this.#isIdle || this.#source.readyState !== 'open' || this.#pendingPosition !== null) return;
-    if (this.#timeline.hasEnded && this.#hasWrittenAll) this.#source.endOfStream();
-    else if (!this.isSeeking && this.position > this.#removalTime + REMOVAL_INTERVAL) this.#removePlayedSamples();
+    if (this.#canDrainDecoder && this.#buffers.audio.hasMediaWithin(this.#videoReader.blockingFrame.time + DRAIN_TIMEOUT, Infinity)) {
+      this.#source.endOfStream();
+    } else if (this.#timeline.hasEnded && this.#hasWrittenAll) {
+      this.#source.endOfStream();
+    } else if (!this.isSeeking && this.position > this.#removalTime + REMOVAL_INTERVAL) {
+      this.#removePlayedSamples();
+    }
   }
 
   // A removal extends to the next keyframe, and can take that group of pictures too if it has leading pictures.

@@ -451,17 +451,24 @@ def wait_without_errors(browser, video_condition):
 
 
 # In the first case, the gap takes the B-frames of the last P-frame. In the second, the picture order count decreases.
-@pytest.mark.parametrize("last_frame_count, next_index", [(3, 5), (15, 7)], ids=["b_frames", "order_count"])
-def test_hls_fallback_decodes_the_whole_open_gop_after_a_gap(site, browser, last_frame_count, next_index):
-    entries = write_open_gop_segments(site, last_frame_count)
+@pytest.mark.parametrize("last_frame_count, next_index, output_options", [
+    (3, 5, []), (15, 7, []), pytest.param(15, 7, ["-an"], marks=pytest.mark.xfail(
+        reason="without audio, the decoder is not drained", strict=False, raises=pytest.fail.Exception))],
+    ids=["b_frames", "order_count", "without_audio"])
+def test_hls_fallback_decodes_the_whole_open_gop_after_a_gap(site, browser, last_frame_count, next_index,
+                                                             output_options):
+    entries = write_open_gop_segments(site, last_frame_count, *output_options)
     playlist = PLAYLIST_HEADER + "".join(entries[:3])
     play_until_stall(site, browser, playlist)
     replace_playlist(site, f"{playlist}#EXT-X-DISCONTINUITY\n{''.join(entries[next_index:][:3])}#EXT-X-ENDLIST\n")
     wait_without_errors(browser, "ended")
     # The five whole GOPs lose only the leading pictures of their two entry points.
-    assert browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") >= 124 + last_frame_count
+    missing_count = 126 + last_frame_count - browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames")
+    assert missing_count <= 4
     assert_continuous_pictures(browser, start_s=LEAD_IN_START_S)
     assert max(list_pictures(browser, "gray_share")) < 0.2  # No picture of a lead-in is shown.
+    if missing_count > 0:
+        pytest.fail(f"{missing_count} frames were not decoded")
 
 
 def test_hls_fallback_restarts_in_played_open_gops_and_shows_no_played_picture(site, browser):
