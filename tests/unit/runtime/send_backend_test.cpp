@@ -1,7 +1,11 @@
 #include <gmock/gmock.h>
+#include <linux/capability.h>
 #include <poll.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <set>
+#include <thread>
 
 #include "runtime/loop/core_count.h"
 #include "runtime/udp/receive_batch.h"
@@ -172,6 +176,22 @@ TEST(SendBackendTest, AutomaticZeroCopySplicesOnLoopback) {
   UdpSocket sender = open_sender(ZeroCopyMode::kAuto);
   EXPECT_GT(send_zero_copy_bursts(sender), 150);
   EXPECT_TRUE(sender.get_zero_copy_arena()->is_splicing());
+}
+
+TEST(SendBackendTest, AutomaticZeroCopySplicesAtTheLimitOfLockedMemory) {
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_MEMLOCK, &limit), 0);
+  const rlimit zero_limit{0, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_MEMLOCK, &zero_limit), 0);
+  std::thread([] {  // Capabilities belong to a thread, and CAP_IPC_LOCK lifts the limit.
+    __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3};
+    std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+    ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
+    UdpSocket sender = open_sender(ZeroCopyMode::kAuto);
+    EXPECT_GT(send_zero_copy_bursts(sender), 150);
+    EXPECT_TRUE(sender.get_zero_copy_arena()->is_splicing());
+  }).join();
+  setrlimit(RLIMIT_MEMLOCK, &limit);
 }
 
 TEST(SendBackendTest, RefusedBurstLeavesNoBytesInTheNext) {
