@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 
 from fanout.testbed import BACKEND_ARGUMENTS, SERVER_HOST, Deployment, Testbed, create_deployment, split_viewers
 from harness.environment import get_braidcast_path
@@ -31,8 +32,11 @@ def make_service_prefix(user_id: int) -> list[str]:
 
 
 def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_mbps: float,
-               uses_websocket: bool = False) -> Pool:
-    """Starts one seeder on each of `core_sets`, and waits until the stream is being published."""
+               uses_websocket: bool = False, executables: Sequence[Path] = ()) -> Pool:
+    """Starts one seeder on each of `core_sets`, and waits until the stream is being published.
+
+    If `executables` is not empty, the seeders run them in round-robin order.
+    """
     arguments = testbed.arguments
     executable = get_braidcast_path(arguments)
     pool = Pool(testbed, testbed.server, executable, SERVER_HOST, time.monotonic() + STARTUP_TIME_S,
@@ -42,14 +46,15 @@ def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_
     for port, cores in enumerate(core_sets, FIRST_METRICS_PORT):
         pool.start_seeder(SERVER_HOST, upload_cap_mbps, len(cores), cores,
                           ["--metrics", f"127.0.0.1:{port}", *seed_arguments],
-                          [] if arguments.privileged else make_service_prefix(FIRST_USER_ID + len(pool.seeders)))
+                          [] if arguments.privileged else make_service_prefix(FIRST_USER_ID + len(pool.seeders)),
+                          executables[len(pool.seeders) % len(executables)] if executables else None)
     sleep_for(STARTUP_TIME_S + 1)
     return pool
 
 
-def read_metrics(testbed: Testbed) -> dict[str, float]:
-    """Returns those of the first seeder."""
-    text = testbed.server.run_command("curl", "--silent", "--noproxy", "*", f"127.0.0.1:{FIRST_METRICS_PORT}/metrics")
+def read_metrics(testbed: Testbed, seeder_index: int = 0) -> dict[str, float]:
+    url = f"127.0.0.1:{FIRST_METRICS_PORT + seeder_index}/metrics"
+    text = testbed.server.run_command("curl", "--silent", "--noproxy", "*", url)
     return {name: float(value) for name, value in (line.rsplit(" ", 1) for line in text.splitlines() if line[0] != "#")}
 
 

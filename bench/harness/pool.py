@@ -38,14 +38,14 @@ class Pool:
 
     def start_seeder(self, host: str, upload_cap_mbps: float = 100, thread_count: int = 1,
                      cores: Sequence[int] = (), extra_arguments: Sequence[str] = (),
-                     prefix: Sequence[str] = ()) -> Process:
+                     prefix: Sequence[str] = (), executable: Path | None = None) -> Process:
         self.endpoints.append(f"{host}:{FIRST_SEEDER_PORT + len(self.endpoints)}")
         options = format_options(key=self.key_directory / "seeder.key", publisher=self._publisher_endpoint,
                                  listen=self.endpoints[-1], upload_cap_mbps=upload_cap_mbps, threads=thread_count)
         if self._uses_websocket:
             options += format_options(websocket_listen=self.endpoints[-1], websocket_host=host,
                                       tls_certificate=self._certificate_path, tls_key=self._tls_key_path)
-        command = [*prefix, self._executable, "seed", *options, *extra_arguments]
+        command = [*prefix, executable or self._executable, "seed", *options, *extra_arguments]
         self.seeders.append(self._sandbox.start_process(self._namespace, command, cores=cores))
         return self.seeders[-1]
 

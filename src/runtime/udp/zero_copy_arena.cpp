@@ -60,7 +60,8 @@ int ZeroCopyArena::send_messages(std::span<mmsghdr> messages) {
   }
   const int count = std::max(sendmmsg(descriptor_, messages.data(), messages.size(), MSG_ZEROCOPY), 0);
   // EMSGSIZE: the message has too many fragments. ENOBUFS: those in flight exceed RLIMIT_MEMLOCK or optmem_max.
-  if (count == 0 && (errno == EMSGSIZE || errno == ENOBUFS) && mode_ == ZeroCopyMode::kAuto) pinning_.add_results(1, true);
+  if (count == 0 && (errno == EMSGSIZE || errno == ENOBUFS) && mode_ == ZeroCopyMode::kAuto)
+    pinning_.add_results(1, true);
   unread_count_ += count;
   for (const mmsghdr& message : messages.first(count)) {
     if (message.msg_hdr.msg_iov->iov_base == slots_.get_free_slot()) slots_.hold_free_slot(next_message_id_);

@@ -190,7 +190,8 @@ TEST(SendBackendTest, AutomaticZeroCopySplicesAtTheLimitOfLockedMemory) {
     UdpSocket sender = open_sender(ZeroCopyMode::kAuto);
     EXPECT_GT(send_zero_copy_bursts(sender), 150);
     EXPECT_TRUE(sender.get_zero_copy_arena()->is_splicing());
-  }).join();
+  })
+      .join();
   setrlimit(RLIMIT_MEMLOCK, &limit);
 }
 
