@@ -20,6 +20,7 @@ const FILLED_AUDIO_DURATION = 0.5;
 const AUDIO_PREROLL = 0.1;
 const MAX_UNSHOWN_FRAME_COUNT = 12;
 const DRAIN_TIMEOUT = 0.5;
+const DECODER_START_TIMEOUT = 0.5;
 // A longer hole within this of the position shows that the browser has evicted media. Missing pictures leave shorter ones.
 const EVICTION_LOOKAHEAD = 0.2;
 const MAX_HOLE_DURATION = 0.3;
@@ -50,6 +51,8 @@ export class MediaWriter {
   #isClearing = false;
   /** @type {number | null} */
   #drainTime = null; // When the draining of the video decoder began, in seconds of performance.now.
+  /** @type {number | null} */
+  #firstAppendTime = null; // In seconds of performance.now.
   #removalTime = 0;
   #rewritePosition = -Infinity; // Of the latest eviction.
   requestedPosition = NaN; // This and the next are of the latest seek.
@@ -201,6 +204,13 @@ export class MediaWriter {
       !Object.values(this.#buffers).some((buffer) => buffer.hasPendingSamples);
   }
 
+  // WebKitGTK can also deadlock at a seek while it starts them. An element without media at its first position does not report their start.
+  get #hasStartedDecoders() {
+    const now = performance.now() / 1000;
+    return !Number.isNaN(this.requestTime) || this.#video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA ||
+      now > (this.#firstAppendTime ??= now) + DECODER_START_TIMEOUT;
+  }
+
   get #isWaiting() {
     return this.isSeeking || this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA;
   }
@@ -233,7 +243,7 @@ export class MediaWriter {
     const timeline = this.#timeline;
     if (this.#source.readyState === 'open') this.#source.setLiveSeekableRange(timeline.start, Math.max(timeline.start, timeline.end, this.position));
     const canSeek = this.#video.readyState >= HTMLMediaElement.HAVE_METADATA &&
-      (!this.#seeksAfterAppend || (this.#isIdle && this.#hasAppended));
+      (!this.#seeksAfterAppend || (this.#isIdle && this.#hasAppended && this.#hasStartedDecoders));
     if (this.#pendingPosition !== null && canSeek) {
       this.#video.currentTime = this.requestedPosition = this.#continuesPlayback ? this.continuationPosition : this.#pendingPosition;
       this.requestTime = performance.now() / 1000;
