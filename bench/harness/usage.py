@@ -24,8 +24,16 @@ def get_available_time_s(cores: Iterable[int]) -> float:
     A tickless kernel measures these exactly, while it only samples user, system and softirq time at each tick, which
     misses periodic work. Busy time is therefore computed as the remainder.
     """
+    return sum_core_times_s(cores, (3, 4, 7))
+
+
+def sum_core_times_s(cores: Iterable[int], column_indexes: Sequence[int]) -> float:
     counters = {line.split()[0]: line.split()[1:] for line in Path("/proc/stat").read_text().splitlines()}
-    return sum(int(counters[f"cpu{core}"][index]) for core in cores for index in (3, 4, 7)) / TICKS_PER_S
+    return sum(int(counters[f"cpu{core}"][index]) for core in cores for index in column_indexes) / TICKS_PER_S
+
+
+def get_stolen_time_s(cores: Iterable[int]) -> float:
+    return sum_core_times_s(cores, (7,))
 
 
 def list_process_ids(process_id: int) -> list[int]:
