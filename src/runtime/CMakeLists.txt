@@ -8,7 +8,7 @@ add_module(runtime braidcast_publisher braidcast_seeder braidcast_viewer braidca
            Threads::Threads)
 
 # What drives a node of any role. libbraidcast links only this and the viewer core, so a use of server code fails there.
-set(host_pattern "/runtime/((address|loop|udp)/.*|host/(node|tunnel)_host|logging/(log|background_writer))[.]cpp$")
+set(host_pattern "/runtime/((address|loop|udp)/.*|host/((node|tunnel)_host|handshake_scheduler)|logging/(log|background_writer))[.]cpp$")
 get_target_property(role_sources braidcast_runtime SOURCES)
 set(host_sources ${role_sources})
 list(FILTER host_sources INCLUDE REGEX ${host_pattern})

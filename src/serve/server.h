@@ -56,6 +56,11 @@ class Server final : public ContentSink {
   [[nodiscard]] bool has_startup_backlog() const { return cpu_.has_recent_delay() && !cpu_.is_settled(); }
   [[nodiscard]] bool has_spare_cpu() const { return !has_startup_backlog() && !cpu_.has_recent_saturation(); }
 
+  // Whether bursts wait for the thread and not for the cap. The thread then defers handshakes.
+  [[nodiscard]] bool has_burst_backlog(TimePoint now) const {
+    return scheduler_.get_cpu_backlog_duration(now) > 0ms && get_next_timeout() <= now + 1us;
+  }
+
   // Restarts every connection's idle timeout, and sends each client a Status. For an owner that is itself cut off.
   void renew_connections(TimePoint now);
 

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "protocol/node.h"
+#include "webtransport/handshake_order.h"
 
 namespace braidcast {
 
@@ -29,9 +30,11 @@ class TunnelOutput {
 };
 
 // `now` must be non-decreasing across all calls.
-class Tunnel {
+class Tunnel : public HandshakeSource {
  public:
-  virtual ~Tunnel() = default;
+  // A client computes its handshakes at once.
+  [[nodiscard]] bool has_waiting_handshake() const override { return false; }
+  bool run_handshake(TimePoint /*now*/, TrafficClass /*traffic_class*/) override { return false; }
 
   // A hint that the QUIC packets among `packets` will be received next.
   virtual void prefetch_sessions(std::span<const Datagram> /*packets*/) const {}

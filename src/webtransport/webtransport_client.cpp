@@ -1,5 +1,7 @@
 #include "webtransport/webtransport_client.h"
 
+#include <algorithm>
+
 #include "webtransport/http3_acceptor.h"
 #include "webtransport/quic_client_connection.h"
 
@@ -8,6 +10,7 @@ namespace {
 
 // The session is on the first bidirectional stream.
 constexpr ByteArray<1> kDatagramPrefix{0};
+constexpr Duration kChromiumHandshakeTimeout = 4s;
 
 }  // namespace
 
@@ -17,6 +20,7 @@ class WebTransportClient::Session : private QuicClientObserver {
       : output_(client.output_),
         profile_(client.profile_),
         peer_(peer),
+        start_time_(now),
         connection_(now, client.tls_, profile_, *this) {}
 
   void receive_packet(TimePoint now, const Datagram& packet) {
@@ -29,6 +33,11 @@ class WebTransportClient::Session : private QuicClientObserver {
     if (!is_ready_) return held_message_.assign(burst.message.begin(), burst.message.end());
     for (const ByteView payload : list_datagrams(burst)) connection_.send_datagram(now, kDatagramPrefix, payload);
     timeout_.reset();
+  }
+
+  [[nodiscard]] bool is_ready() const { return is_ready_ && !connection_.is_closed(); }
+  [[nodiscard]] bool is_connecting(TimePoint now) const {
+    return !is_ready_ && now - start_time_ < kChromiumHandshakeTimeout;
   }
 
   // Returns whether the session is still open.
@@ -76,6 +85,7 @@ class WebTransportClient::Session : private QuicClientObserver {
   TunnelOutput& output_;
   ClientProfile profile_;
   Endpoint peer_;
+  TimePoint start_time_;
   std::optional<TimePoint> timeout_;  // Caches that of `connection_`, which is read after every packet of any session.
   Bytes held_message_;
   Bytes response_;
@@ -91,17 +101,33 @@ WebTransportClient::~WebTransportClient() = default;
 
 void WebTransportClient::receive_packet(TimePoint now, const Datagram& packet) {
   const auto entry = sessions_.find(packet.source);
-  if (entry != sessions_.end()) entry->second->receive_packet(now, packet);
+  if (entry == sessions_.end()) return;
+  entry->second->receive_packet(now, packet);
+  has_contact_ |= entry->second->is_ready();
 }
 
 void WebTransportClient::send_burst(TimePoint now, const Burst& burst) {
-  std::unique_ptr<Session>& session = sessions_[burst.destination];
-  if (!session) session = std::make_unique<Session>(now, *this, burst.destination);
-  session->send_burst(now, burst);
+  auto entry = sessions_.find(burst.destination);
+  if (entry == sessions_.end()) {
+    if (!can_start_handshake(now, burst.destination)) return;
+    entry = sessions_.emplace(burst.destination, std::make_unique<Session>(now, *this, burst.destination)).first;
+  }
+  entry->second->send_burst(now, burst);
+}
+
+// As the page's HandshakeLimiter: without contact, one handshake shows whether the seeders of ended sessions are back.
+bool WebTransportClient::can_start_handshake(TimePoint now, const Endpoint& peer) const {
+  return profile_ == ClientProfile::kFirefox || has_contact_ || !ended_peers_.contains(peer) ||
+         std::ranges::none_of(sessions_, [now](const auto& entry) { return entry.second->is_connecting(now); });
 }
 
 void WebTransportClient::process_timeouts(TimePoint now) {
-  std::erase_if(sessions_, [now](const auto& entry) { return !entry.second->process_timeouts(now); });
+  std::erase_if(sessions_, [&](const auto& entry) {
+    if (entry.second->process_timeouts(now)) return false;
+    ended_peers_.insert(entry.first);
+    has_contact_ = false;
+    return true;
+  });
 }
 
 TimePoint WebTransportClient::get_next_timeout() const {

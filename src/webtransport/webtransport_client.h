@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "webtransport/client_ack_policy.h"
 #include "webtransport/tls_context.h"
@@ -26,10 +27,14 @@ class WebTransportClient : public Tunnel {
  private:
   class Session;
 
+  [[nodiscard]] bool can_start_handshake(TimePoint now, const Endpoint& peer) const;
+
   TunnelOutput& output_;
   ClientProfile profile_;
   TlsContext tls_;
   std::map<Endpoint, std::unique_ptr<Session>> sessions_;
+  std::set<Endpoint> ended_peers_;
+  bool has_contact_ = false;  // An open session has received a packet since one last ended.
 };
 
 }  // namespace braidcast

@@ -279,22 +279,49 @@ void WebTransportServer::accept_connection(TimePoint now, const Datagram& packet
     }
     return;
   }
+  if (packet.payload.size() > kMaxReceivedDatagramSize) return;
+  initial_queue_.remove_expired_entries(now);
+  if (initial_queue_.add_datagram(id, packet.source, packet.payload)) return;
   const std::uint32_t address_tag = compute_reporter_tag(packet.source);
   const TrafficClass traffic_class = handshake_classifier_.classify_handshake(now, address_tag);
   if (!budget_.has_budget(now, traffic_class)) return;
-  const std::size_t max_count = config_.get_max_session_count();
-  const bool is_full = get_session_count() >=
-                       std::max(max_count, connected_sessions_.get_count() + max_count / kHandshakeReserveDivisor);
-  const std::optional<std::uint32_t> victim_index =
-      is_full ? eviction_order_.find_victim(now, address_tag) : std::nullopt;
-  if (is_full && !victim_index) return;
-  const std::optional<InitialPacket> initial = parse_initial_packet(now, token_secret_, packet.source, packet.payload);
+  if (is_full() && !eviction_order_.find_victim(now, address_tag)) return;
+  std::optional<InitialPacket> initial = parse_initial_packet(now, token_secret_, packet.source, packet.payload);
   if (!initial) return;
-  if ((is_full || unauthenticated_count_ >= kMaxUnvalidatedCount) && initial->original_destination_id.empty()) {
+  const bool needs_validation =
+      is_full() || unauthenticated_count_ + initial_queue_.get_entry_count() >= kMaxUnvalidatedCount;
+  if (needs_validation && initial->original_destination_id.empty()) {
     send_stateless_reply(now, packet.source, encode_retry(now, token_secret_, packet.source, *initial), traffic_class);
     return;
   }
-  if (victim_index) {
+  initial_queue_.add_entry({.id = id,
+                            .source = packet.source,
+                            .initial = std::move(*initial),
+                            .traffic_class = traffic_class,
+                            .arrival_time = std::min(packet.arrival_time, now),
+                            .datagrams = {Bytes(packet.payload.begin(), packet.payload.end())}});
+}
+
+bool WebTransportServer::is_full() const {
+  const std::size_t max_count = config_.get_max_session_count();
+  return get_session_count() >=
+         std::max(max_count, connected_sessions_.get_count() + max_count / kHandshakeReserveDivisor);
+}
+
+bool WebTransportServer::run_handshake(TimePoint now, TrafficClass traffic_class) {
+  initial_queue_.remove_expired_entries(now);
+  if (!budget_.has_budget(now, traffic_class)) return false;
+  const std::optional<InitialQueue::Entry> entry = initial_queue_.take_entry(traffic_class);
+  if (!entry) return false;
+  if (is_full()) {
+    const auto victim_index = eviction_order_.find_victim(now, compute_reporter_tag(entry->source));
+    if (!victim_index) return true;
+    // The last slot was taken while it waited.
+    if (entry->initial.original_destination_id.empty()) {
+      send_stateless_reply(now, entry->source, encode_retry(now, token_secret_, entry->source, entry->initial),
+                           traffic_class);
+      return true;
+    }
     sessions_[*victim_index]->close_session(now);
     remove_session(*victim_index);
   }
@@ -304,8 +331,12 @@ void WebTransportServer::accept_connection(TimePoint now, const Datagram& packet
   }
   const std::uint32_t index = free_indexes_.back();
   free_indexes_.pop_back();
-  sessions_[index] = std::make_unique<Session>(now, *this, index, packet.source, *initial, id, traffic_class);
-  sessions_[index]->receive_packet(now, packet);
+  sessions_[index] =
+      std::make_unique<Session>(now, *this, index, entry->source, entry->initial, entry->id, traffic_class);
+  // The newest datagram is first, so a client that has closed the connection costs no TLS handshake.
+  for (const Bytes& datagram : entry->datagrams) sessions_[index]->receive_packet(now, {entry->source, datagram});
+  if (!sessions_[index]->process_timeouts(now)) remove_session(index);
+  return true;
 }
 
 void WebTransportServer::authenticate_session(TimePoint now, const Endpoint& peer, const SessionProof& proof) {

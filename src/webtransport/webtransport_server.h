@@ -9,7 +9,7 @@
 #include "webtransport/connected_sessions.h"
 #include "webtransport/datagram_framer.h"
 #include "webtransport/handshake_classifier.h"
-#include "webtransport/quic_packets.h"
+#include "webtransport/initial_queue.h"
 #include "webtransport/tls_context.h"
 #include "webtransport/tunnel.h"
 
@@ -40,6 +40,8 @@ class WebTransportServer : public Tunnel, public SessionRegistry {
   void send_burst(TimePoint now, const Burst& burst) override;
   void process_timeouts(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_timeout() const override { return timeouts_.get_first_time(); }
+  [[nodiscard]] bool has_waiting_handshake() const override { return initial_queue_.get_entry_count() > 0; }
+  bool run_handshake(TimePoint now, TrafficClass traffic_class) override;
   void authenticate_session(TimePoint now, const Endpoint& peer, const SessionProof& proof) override;
 
   // Includes those that are in their handshake.
@@ -48,8 +50,9 @@ class WebTransportServer : public Tunnel, public SessionRegistry {
  private:
   class Session;
 
-  // Passes `packet` to a new session, if it starts a connection.
+  // Queues `packet` for run_handshake, if it starts a connection.
   void accept_connection(TimePoint now, const Datagram& packet, const QuicConnectionId& id);
+  [[nodiscard]] bool is_full() const;
   void send_stateless_reply(TimePoint now, const Endpoint& destination, ByteView packet, TrafficClass traffic_class);
   void remove_session(std::uint32_t index);
   const TlsContext& get_tls_context();
@@ -69,6 +72,7 @@ class WebTransportServer : public Tunnel, public SessionRegistry {
   EvictionOrder eviction_order_;
   ConnectedSessions connected_sessions_;
   HandshakeClassifier handshake_classifier_;
+  InitialQueue initial_queue_;
   std::vector<std::uint32_t> free_indexes_;
   std::vector<std::unique_ptr<Session>> sessions_;  // Last, because a session removes itself from the maps.
 };

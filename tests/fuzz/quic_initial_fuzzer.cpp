@@ -2,6 +2,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "fuzz/fuzz_support.h"
+#include "support/handshake_runner.h"
 #include "webtransport/packet_keys.h"
 #include "webtransport/webtransport_client.h"
 #include "webtransport/webtransport_server.h"
@@ -63,9 +64,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     received_size += datagram.size();
     server.receive_packet(now, {Endpoint{}, datagram});
     now += input.ConsumeIntegral<std::uint8_t>() * 5ms;
+    if (input.remaining_bytes() == 0 || !input.ConsumeBool()) run_all_handshakes(now, server);
     server.process_timeouts(now);
     assert_invariant(output.sent_bytes.size() <= 3 * received_size, "a client gets at most three times its bytes");
   }
+  run_all_handshakes(now, server);
   now += 10s;
   server.process_timeouts(now);
   assert_invariant(server.get_session_count() == 0, "a session without a token ends after 10 s");

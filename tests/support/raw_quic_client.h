@@ -2,6 +2,7 @@
 // what WebTransportClient cannot.
 #pragma once
 
+#include "support/handshake_runner.h"
 #include "webtransport/ngtcp2_support.h"
 #include "webtransport/packet_keys.h"
 #include "webtransport/webtransport_server.h"
@@ -49,6 +50,7 @@ class RawQuicClient : public TunnelOutput, public TransportBudget {
       const ngtcp2_ssize size =
           ngtcp2_conn_write_pkt(client, nullptr, nullptr, packet.data(), packet.size(), to_timestamp(now));
       if (size > 0) server.receive_packet(now, {Endpoint{}, ByteView(packet).first(size)});
+      run_all_handshakes(now, server);
       server.process_timeouts(now);
     }
   }

@@ -80,6 +80,19 @@ void NodeHost::attach_tunnel(const TunnelFactory& make_tunnel) {
   tunnel_ = std::make_unique<TunnelHost>(*this, make_tunnel, std::bind_front(&NodeHost::deliver_datagram, this));
 }
 
+HandshakeScheduler& NodeHost::get_handshake_scheduler() {
+  if (!handshake_scheduler_) {
+    handshake_scheduler_ = std::make_unique<HandshakeScheduler>(
+        loop_, [this](TimePoint now) { return server_ && server_->has_burst_backlog(now); });
+  }
+  return *handshake_scheduler_;
+}
+
+Duration NodeHost::get_handshake_time() const {
+  return (tunnel_ ? tunnel_->get_handshake_time() : Duration{}) +
+         (handshake_scheduler_ ? handshake_scheduler_->get_total_time() : Duration{});
+}
+
 void NodeHost::set_server_hooks(ServerHooks hooks) {
   server_ = std::move(hooks);
   // An emulated link has exact timeouts of its own, and a small socket buffer cannot hold a long batch.
@@ -174,6 +187,12 @@ void NodeHost::receive_datagrams(const ViewerQueue* queue, int max_count) {
     }
   }
   loop_.skip_poll_interval();
+}
+
+void NodeHost::receive_handshake_datagrams() {
+  if (viewer_queues_.empty()) return;
+  receive_datagrams(&viewer_queues_.back(), kReceiveQueues.back().max_read_count);
+  finish_input();
 }
 
 void NodeHost::deliver_datagram(TimePoint now, const Datagram& datagram) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protocol/receive_queue.h"
+#include "runtime/host/handshake_scheduler.h"
 #include "runtime/host/node_decorator.h"
 #include "runtime/host/reliable_transport.h"
 #include "runtime/host/tunnel_host.h"
@@ -48,14 +49,17 @@ class NodeHost : public NodeOutput {
   void attach_node(Node& node);
   // The tunnel gets the QUIC packets that arrive, and the bursts for its peers.
   void attach_tunnel(const TunnelFactory& make_tunnel);
-  [[nodiscard]] Duration get_handshake_time() const { return tunnel_ ? tunnel_->get_handshake_time() : Duration{}; }
+  HandshakeScheduler& get_handshake_scheduler();
+  // The processor time of the handshakes of all transports.
+  [[nodiscard]] Duration get_handshake_time() const;
   // For one that the configuration does not make. Null detaches it.
   void set_reliable_transport(ReliableTransport* transport) { reliable_transport_ = transport; }
-  // `server` is that of the node. It gets to prefetch, and sets the poll interval of the loop.
+  // `server` is that of the node. It gets to prefetch, sets the poll interval of the loop, and defers handshakes.
   template <typename Server>
   void attach_server(const Server& server) {
     set_server_hooks({std::bind_front(&Server::prefetch_connections, &server),
-                      std::bind_front(&Server::get_next_exact_timeout, &server)});
+                      std::bind_front(&Server::get_next_exact_timeout, &server),
+                      std::bind_front(&Server::has_burst_backlog, &server)});
   }
 
   // Runs `call`, which gives the node an input other than a datagram, then sends its output and updates its timer.
@@ -63,6 +67,8 @@ class NodeHost : public NodeOutput {
   // For a transport with its own sockets. finish_input must follow, and sends the node's output and updates its timer.
   void deliver_datagram(TimePoint now, const Datagram& datagram);
   void finish_input();
+  // Reads one batch of ReceiveQueue::kHandshake, in addition to that of each iteration.
+  void receive_handshake_datagrams();
   // Only the first call has an effect.
   void begin_shutdown();
 
@@ -91,6 +97,7 @@ class NodeHost : public NodeOutput {
   struct ServerHooks {
     std::function<void(std::span<const Datagram>)> prefetch_connections;
     std::function<TimePoint()> get_next_exact_timeout;
+    std::function<bool(TimePoint)> has_burst_backlog;
   };
   void set_server_hooks(ServerHooks hooks);
 
@@ -113,6 +120,7 @@ class NodeHost : public NodeOutput {
   ReadWatcher watcher_;
   std::list<ViewerQueue> viewer_queues_;
   Timer timer_;
+  std::unique_ptr<HandshakeScheduler> handshake_scheduler_;  // Null until the first handshake.
   std::unique_ptr<TunnelHost> tunnel_;
   std::unique_ptr<ReliableTransport> owned_transport_;
   ReliableTransport* reliable_transport_ = nullptr;

@@ -24,6 +24,17 @@ bool TunnelHost::receive_packet(TimePoint now, const Datagram& packet) {
   if (is_handshake) handshake_time_ -= read_thread_cpu_time();
   tunnel_->receive_packet(advance_clock(now), packet);
   if (is_handshake) handshake_time_ += read_thread_cpu_time();
+  if (is_handshake && tunnel_->has_waiting_handshake()) host_.get_handshake_scheduler().schedule_source(*this);
+  timer_.set_deadline(tunnel_->get_next_timeout());
+  return true;
+}
+
+bool TunnelHost::run_handshake(TimePoint now, TrafficClass traffic_class) {
+  if (!tunnel_->run_handshake(advance_clock(now), traffic_class)) return false;
+  // The packets that complete a handshake must not wait in the socket while further ones begin.
+  const Duration previous_time = handshake_time_;
+  host_.receive_handshake_datagrams();
+  handshake_time_ = previous_time;
   timer_.set_deadline(tunnel_->get_next_timeout());
   return true;
 }

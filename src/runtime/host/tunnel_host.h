@@ -10,7 +10,7 @@ class NodeHost;
 using TunnelFactory = std::function<std::unique_ptr<Tunnel>(TunnelOutput&)>;
 
 // Connects a Tunnel to the socket and the node of a NodeHost, and runs its timer.
-class TunnelHost : private TunnelOutput {
+class TunnelHost : private TunnelOutput, private HandshakeSource {
  public:
   using DatagramHandler = std::function<void(TimePoint, const Datagram&)>;
 
@@ -20,10 +20,12 @@ class TunnelHost : private TunnelOutput {
   // Both return false if their argument is not for the tunnel.
   bool receive_packet(TimePoint now, const Datagram& packet);
   bool send_burst(const Burst& burst);
-  // The processor time of all packets that belong to a handshake.
+  // The processor time of the packets with a long header, apart from that in the HandshakeScheduler.
   [[nodiscard]] Duration get_handshake_time() const { return handshake_time_; }
 
  private:
+  [[nodiscard]] bool has_waiting_handshake() const override { return tunnel_->has_waiting_handshake(); }
+  bool run_handshake(TimePoint now, TrafficClass traffic_class) override;
   std::uint8_t* get_send_buffer() override;
   void send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size) override;
   void deliver_datagram(const Datagram& datagram) override { handle_datagram_(receive_time_, datagram); }

@@ -85,7 +85,7 @@ class ServingThreads::BudgetTimer {
           host_.call_node([this](TimePoint now) {
             server_.record_thread_times(
                 now, {read_thread_cpu_time(), host_.get_loop().get_idle_time(), core_monitor_.read_busy_time(now),
-                      read_run_queue_delay(), get_handshake_time()});
+                      read_run_queue_delay(), host_.get_handshake_time()});
             server_.set_unix_time_offset(now, read_unix_time_offset());
             update_budget(now);
           });
@@ -117,10 +117,6 @@ class ServingThreads::BudgetTimer {
   }
 
  private:
-  [[nodiscard]] Duration get_handshake_time() const {
-    return host_.get_handshake_time() + (listener_ != nullptr ? listener_->get_handshake_time() : Duration{});
-  }
-
   void update_budget(TimePoint now) {
     renew_budget(now);
     timer_.set_deadline(now + kBudgetInterval);

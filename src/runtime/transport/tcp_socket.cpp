@@ -1,6 +1,7 @@
 #include "runtime/transport/tcp_socket.h"
 
 #include <linux/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "common/error.h"
@@ -94,6 +95,11 @@ TcpSendState read_tcp_send_state(int descriptor, bool is_ipv4) {
           .idle_duration = 1ms * info.tcpi_last_data_sent,
           .min_rtt = Duration{info.tcpi_min_rtt},
           .acknowledged_size = info.tcpi_bytes_acked};
+}
+
+bool has_peer_closed(int descriptor) {
+  pollfd request{.fd = descriptor, .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
 }
 
 void set_unsent_limit(int descriptor, int unsent_size) {

@@ -13,10 +13,9 @@ namespace {
 constexpr Duration kAuthenticationTimeout = 10s;
 // After its last authenticated message, so that an expired token cannot hold a session open.
 constexpr Duration kIdleTimeout = 30s;
-// These three apply per iteration of the loop, so that neither one client nor a crowd of new ones delays the media.
+// These two apply per iteration of the loop, so that neither one client nor a crowd of new ones delays the media.
 constexpr std::size_t kMaxReadSize = 4096;
 constexpr int kMaxAcceptCount = 32;
-constexpr Duration kMaxHandshakeWorkDuration = 2ms;
 constexpr Duration kRetryInterval = 10ms;
 // A handshake takes 20 times the memory of an open session. This many are a second of a thread's work.
 constexpr int kMaxHandshakeCount = 2048;
@@ -148,7 +147,9 @@ class WebSocketListener::Session final : public WebSocketConnection {
   }
 
   void advance_handshake() {
-    get_handshake_queue().remove_index(entry_.session_index);
+    listener_.handshakes_.remove_handshake(entry_.session_index);
+    // The socket holds the ClientHello ahead of the end of the stream.
+    if (has_peer_closed(get_descriptor())) return abort_connection();
     resume_events();
     read_input();
     update_send_state();
@@ -180,8 +181,12 @@ class WebSocketListener::Session final : public WebSocketConnection {
   void handle_readiness() override {
     if (is_in_handshake_) {
       pause_events();
-      if (get_handshake_queue().is_empty()) listener_.handshake_timer_.set_deadline(kDistantPast);
-      return get_handshake_queue().set_time(entry_.session_index, get_handshake_priority());
+      // A client that prolongs its handshake beyond kMaxHandshakeSize is last.
+      const bool is_prolonged = handshake_size_ > kMaxHandshakeSize;
+      listener_.handshakes_.add_handshake(entry_.session_index, traffic_class_,
+                                          is_prolonged ? TimePoint{} : entry_.start_time,
+                                          handshake_size_ > DataSize{} && !is_prolonged);
+      return listener_.host_.get_handshake_scheduler().schedule_source(listener_);
     }
     read_input();
     if (uncounted_input_size_ > kMaxUncountedInputSize) {
@@ -228,7 +233,7 @@ class WebSocketListener::Session final : public WebSocketConnection {
     set_evictable(false);
     listener_.connected_sessions_.remove_session(entry_.session_index);
     listener_.sessions_by_peer_.erase(peer_);
-    get_handshake_queue().remove_index(entry_.session_index);
+    listener_.handshakes_.remove_handshake(entry_.session_index);
     listener_.throttled_sessions_.remove_index(entry_.session_index);
     listener_.timeouts_.set_time(entry_.session_index, kDistantPast);
     listener_.update_timer();
@@ -278,17 +283,6 @@ class WebSocketListener::Session final : public WebSocketConnection {
     if (!listener_.send_queues_.has_index(entry_.session_index)) schedule_poll(read_clock());
   }
 
-  [[nodiscard]] IndexedHeap& get_handshake_queue() const {
-    return traffic_class_ == TrafficClass::kExcess ? listener_.excess_handshakes_ : listener_.handshakes_;
-  }
-
-  // Under a flood, the oldest handshakes time out before they are complete.
-  [[nodiscard]] TimePoint get_handshake_priority() const {
-    if (traffic_class_ != TrafficClass::kExcess || handshake_size_ > kMaxHandshakeSize) return entry_.start_time;
-    const TimePoint newest_first{-entry_.start_time.time_since_epoch()};
-    return handshake_size_ > DataSize{} ? newest_first - kAuthenticationTimeout : newest_first;
-  }
-
   void schedule_poll(TimePoint now) {
     if (listener_.send_queues_.is_empty()) listener_.poll_timer_.set_deadline(now + kPollInterval);
     listener_.send_queues_.set_time(entry_.session_index, account_.get_queued_size() > DataSize{} ? now : kNever);
@@ -329,7 +323,6 @@ WebSocketListener::WebSocketListener(NodeHost& host, Server& server, const WebSo
       socket_(open_tcp_listener(config.local_endpoint, config.shares_port)),
       watcher_(host.get_loop(), [this] { accept_connections(); }),
       accept_timer_(host.get_loop(), [this] { watcher_.set_descriptor(socket_.get()); }),
-      handshake_timer_(host.get_loop(), [this] { advance_handshakes(); }),
       poll_timer_(host.get_loop(), [this] { poll_send_queues(); }),
       timer_(host.get_loop(), [this] { process_timeouts(); }) {
   watcher_.set_descriptor(socket_.get());
@@ -339,6 +332,7 @@ WebSocketListener::WebSocketListener(NodeHost& host, Server& server, const WebSo
 }
 
 WebSocketListener::~WebSocketListener() {
+  host_.get_handshake_scheduler().remove_source(*this);
   host_.set_reliable_transport(nullptr);
   server_.set_flow_control(nullptr);
   server_.set_session_registry(Transport::kWebSocket, nullptr);
@@ -449,28 +443,17 @@ bool WebSocketListener::reserve_slot(TimePoint now, const Endpoint& peer) {
   return victim_index.has_value();
 }
 
-WebSocketListener::Session* WebSocketListener::find_next_handshake(TimePoint now) const {
-  const PacedOutput& output = server_.get_output();
-  if (!handshakes_.is_empty())
-    return output.has_budget(now, TrafficClass::kUnauthenticated) ? sessions_[handshakes_.get_first_index()].get()
-                                                                  : nullptr;
-  Session* session = sessions_[excess_handshakes_.get_first_index()].get();
-  return output.has_budget(now, TrafficClass::kExcess) && session->get_account().can_queue_message() ? session
-                                                                                                     : nullptr;
-}
-
-void WebSocketListener::advance_handshakes() {
-  const TimePoint end_time = read_clock() + kMaxHandshakeWorkDuration;
+bool WebSocketListener::run_handshake(TimePoint now, TrafficClass traffic_class) {
+  const std::optional<std::uint32_t> index = handshakes_.find_first_index(traffic_class);
+  if (!index) return false;
   refresh_congested_queues();
-  while (!handshakes_.is_empty() || !excess_handshakes_.is_empty()) {
-    const TimePoint now = read_clock();
-    if (now >= end_time) return handshake_timer_.set_deadline(now);
-    Session* session = find_next_handshake(now);
-    if (session == nullptr) return handshake_timer_.set_deadline(now + kRetryInterval);
-    const Duration start_cpu_time = read_thread_cpu_time();
-    session->advance_handshake();
-    handshake_time_ += read_thread_cpu_time() - start_cpu_time;
-  }
+  Session& session = *sessions_[*index];
+  if (session.is_closed()) return true;
+  if (!server_.get_output().has_budget(now, traffic_class) ||
+      (traffic_class == TrafficClass::kExcess && !session.get_account().can_queue_message()))
+    return false;
+  session.advance_handshake();
+  return true;
 }
 
 void WebSocketListener::process_timeouts() {

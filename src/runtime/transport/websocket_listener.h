@@ -33,7 +33,10 @@ struct WebSocketStatistics {
 };
 
 // Accepts the WebSocket viewers of one serving thread. To the server, a session is a viewer at its TCP address.
-class WebSocketListener final : public ReliableTransport, private FlowControl, private SessionRegistry {
+class WebSocketListener final : public ReliableTransport,
+                                private FlowControl,
+                                private SessionRegistry,
+                                private HandshakeSource {
  public:
   // `server` is that of the node of `host`. Throws UserError.
   WebSocketListener(NodeHost& host, Server& server, const WebSocketListenerConfig& config);
@@ -43,8 +46,6 @@ class WebSocketListener final : public ReliableTransport, private FlowControl, p
   void set_credentials(TlsCredentials credentials) { config_.credentials = std::move(credentials); }
   [[nodiscard]] Endpoint get_local_endpoint() const;
   [[nodiscard]] WebSocketStatistics get_statistics() const;
-  // The processor time of all handshakes.
-  [[nodiscard]] Duration get_handshake_time() const { return handshake_time_; }
 
   void send_burst(const Burst& burst) override;
 
@@ -62,9 +63,8 @@ class WebSocketListener final : public ReliableTransport, private FlowControl, p
   void accept_connections();
   // Returns whether a session from `peer` fits, which may take the slot of another.
   bool reserve_slot(TimePoint now, const Endpoint& peer);
-  // Requires a handshake with input. Returns null if the next one has no budget.
-  [[nodiscard]] Session* find_next_handshake(TimePoint now) const;
-  void advance_handshakes();
+  [[nodiscard]] bool has_waiting_handshake() const override { return !handshakes_.is_empty(); }
+  bool run_handshake(TimePoint now, TrafficClass traffic_class) override;
   void process_timeouts();
   void update_timer() { timer_.set_deadline(timeouts_.get_first_time()); }
 
@@ -74,14 +74,12 @@ class WebSocketListener final : public ReliableTransport, private FlowControl, p
   FileDescriptor socket_;
   ReadWatcher watcher_;
   Timer accept_timer_;
-  Timer handshake_timer_;
   Timer poll_timer_;
   Timer timer_;
   IndexedHeap send_queues_;  // The sessions with queued bytes, by when their state was last read.
   DataRate reserved_rate_;   // The sum over the sessions.
   IndexedHeap timeouts_;
-  IndexedHeap handshakes_;          // The sessions whose handshake has unread input, oldest first.
-  IndexedHeap excess_handshakes_;   // The same for TrafficClass::kExcess: those that were answered, then the newest.
+  HandshakeOrder handshakes_;       // The sessions whose handshake has unread input.
   IndexedHeap throttled_sessions_;  // Those whose burst waits for the queues of its token.
   HandshakeClassifier handshake_classifier_;
   ConnectedSessions connected_sessions_;
@@ -89,7 +87,6 @@ class WebSocketListener final : public ReliableTransport, private FlowControl, p
   EvictionOrder eviction_order_;
   EvictionOrder handshake_eviction_order_;
   int handshake_count_ = 0;
-  Duration handshake_time_{};
   WebSocketStatistics statistics_;
   absl::flat_hash_map<Endpoint, Session*> sessions_by_peer_;  // Those that are not closed.
   std::vector<std::uint32_t> free_indexes_;

@@ -60,10 +60,14 @@ void Host::run_next_timer() {
 
 void Host::run_loop_step() {
   const ServerLoop::Step step = loop_->begin_step(now_);
-  if (step == ServerLoop::Step::kReadDatagram) pass_datagram(loop_->read_datagram(now_, read_clock()).get_datagram());
+  if (step == ServerLoop::Step::kReadDatagram) {
+    SocketBuffer::Entry entry = loop_->read_datagram(now_, read_clock());
+    if (!loop_->defer_datagram(now_, entry)) pass_datagram(entry.get_datagram());
+  }
   if (step != ServerLoop::Step::kRunTimers) return;
   while (action_time_ <= now_) run_due_action();
   if (timeout_time_ <= now_) run_due_timeouts();
+  if (loop_->has_waiting_handshake()) loop_->run_handshakes(now_, read_clock(), has_burst_backlog());
 }
 
 void Host::run_due_action() {

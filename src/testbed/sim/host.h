@@ -38,6 +38,8 @@ class Host : protected NodeOutput {
   virtual void record_event(const Event& event) = 0;
   // Called at the time given to set_action_time, or when a pause ends after it. The process is running.
   virtual void run_action() {}
+  // As in Server. The process is running.
+  [[nodiscard]] virtual bool has_burst_backlog() const { return false; }
 
   std::unique_ptr<Node> wrap_node(const NodeFactory& create_node, NodeOutput& output) const;
   void set_action_time(TrueTime time) { action_time_ = time; }

@@ -30,13 +30,16 @@ void ServerLoop::enqueue_datagram(const Datagram& datagram) {
 void ServerLoop::discard_datagrams() {
   buffers_ = {};
   transports_.close_sessions();
+  handshakes_.clear();
+  for (; !handshake_peers_.empty(); handshake_peers_.pop_back())
+    handshake_order_.remove_handshake(handshake_peers_.size() - 1);
   datagram_count_ = 0;
 }
 
 LinkTime ServerLoop::get_next_step_time(LinkTime timer_time) const {
   if (is_iterating_) return cpu_.get_ready_time();
-  const LinkTime input_time = datagram_count_ > 0 ? -kLinkNever : timer_time;
-  const bool has_unfinished_work = has_unread_datagrams_ || timer_time <= timer_run_time_ + 2us;
+  const LinkTime input_time = datagram_count_ > 0 ? -kLinkNever : handshakes_.empty() ? timer_time : poll_time_ + 1us;
+  const bool has_unfinished_work = has_unread_datagrams_ || !handshakes_.empty() || timer_time <= timer_run_time_ + 2us;
   return std::max({cpu_.get_ready_time(), poll_time_ + (has_unfinished_work ? 0us : kBusyPollInterval), input_time});
 }
 
@@ -65,16 +68,48 @@ SocketBuffer::Entry ServerLoop::read_datagram(LinkTime now, TimePoint clock_read
   const bool is_discarded = type == MessageType::kRequest && clock_reading - entry.header.arrival_time > kMaxRequestAge;
   cpu_.add_work(now, costs_.receive_us * (is_discarded ? kSystemCallShare : 1) +
                          (type == MessageType::kHello ? costs_.handshake_us : 0));
-  if (const double session_us = transports_.charge_received_datagram(now, entry.get_datagram().source);
-      session_us > 0) {
-    const LinkTime start_time = cpu_.get_ready_time();
-    counters_.handshake_time += cpu_.add_work(now, session_us) - start_time;
-  }
   if (type != MessageType::kMedia) {
     ++counters_.received_count;
     counters_.total_age += clock_reading - entry.header.arrival_time;
   }
   return entry;
+}
+
+bool ServerLoop::defer_datagram(LinkTime now, SocketBuffer::Entry& entry) {
+  const Endpoint& peer = entry.header.source;
+  const double cost_us = transports_.charge_received_datagram(now, peer);
+  if (handshakes_.empty()) handshake_peers_.clear();
+  if (cost_us > 0 && handshakes_.try_emplace(peer, Handshake{now, cost_us}).second) {
+    handshake_order_.add_handshake(handshake_peers_.size(), TrafficClass::kUnauthenticated, entry.header.arrival_time,
+                                   /*is_answered=*/false);
+    handshake_peers_.push_back(peer);
+  }
+  const auto handshake = handshakes_.find(peer);
+  if (handshake == handshakes_.end()) return false;
+  handshake->second.held_entry = std::move(entry);
+  return true;
+}
+
+void ServerLoop::run_handshakes(LinkTime now, TimePoint clock_reading, bool has_burst_backlog) {
+  const auto read_running_time = [&] { return std::chrono::floor<Duration>(cpu_.get_times(now).running); };
+  const auto run_handshake = [&] {
+    const std::optional<std::uint32_t> index = handshake_order_.find_first_index(TrafficClass::kUnauthenticated);
+    if (!index) return false;
+    handshake_order_.remove_handshake(*index);
+    auto node = handshakes_.extract(handshake_peers_[*index]);
+    if (now - node.mapped().arrival_time > kMaxHelloAge) {
+      transports_.close_session(node.key());
+      return true;
+    }
+    cpu_.add_work(now, node.mapped().cost_us);
+    Datagram datagram = node.mapped().held_entry.get_datagram();
+    // A browser would send it now. A Hello keeps its age, which the viewer subtracts from the round trip.
+    if (!has_message_type(datagram.payload, MessageType::kHello)) datagram.arrival_time = clock_reading;
+    enqueue_datagram(datagram);
+    return true;
+  };
+  handshake_budget_.run_handshakes(has_burst_backlog, read_running_time, run_handshake);
+  counters_.handshake_time = handshake_budget_.get_total_time();
 }
 
 LinkTime ServerLoop::charge_burst(LinkTime now, const Burst& burst) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include "protocol/handshake_budget.h"
 #include "protocol/receive_queue.h"
 #include "testbed/sim/cpu_model.h"
 #include "testbed/sim/socket_buffer.h"
 #include "testbed/sim/transport_cost_model.h"
+#include "webtransport/handshake_order.h"
 
 namespace braidcast {
 
@@ -18,8 +20,8 @@ struct LoopCounters {
 };
 
 // The event loop of a server with a finite CPU, as NodeHost runs it: each iteration reads a bounded number of
-// datagrams from each ReceiveQueue, then runs the timers that are due. It decides what the host does next and when, and
-// charges for it.
+// datagrams from each ReceiveQueue, then runs the timers that are due, and then handshakes. It decides what the host
+// does next and when, and charges for it.
 class ServerLoop {
  public:
   enum class Step : std::uint8_t { kWait, kReadDatagram, kRunTimers };
@@ -37,6 +39,11 @@ class ServerLoop {
   // Requires `now` >= get_next_step_time. kReadDatagram requires a call of read_datagram.
   Step begin_step(LinkTime now);
   SocketBuffer::Entry read_datagram(LinkTime now, TimePoint clock_reading);
+  // Takes `entry` and returns true if its browser has no session yet. Its latest datagram is read again once it has.
+  bool defer_datagram(LinkTime now, SocketBuffer::Entry& entry);
+  [[nodiscard]] bool has_waiting_handshake() const { return !handshakes_.empty(); }
+  // Follows the timers of kRunTimers.
+  void run_handshakes(LinkTime now, TimePoint clock_reading, bool has_burst_backlog);
   // Returns the time at which `burst` leaves.
   LinkTime charge_burst(LinkTime now, const Burst& burst);
 
@@ -45,10 +52,20 @@ class ServerLoop {
   [[nodiscard]] const LoopCounters& get_counters() const { return counters_; }
 
  private:
+  struct Handshake {
+    LinkTime arrival_time;
+    double cost_us = 0;
+    SocketBuffer::Entry held_entry;
+  };
+
   CpuModel cpu_;
   CpuCosts costs_;
   TransportCostModel transports_;
-  int buffer_capacity_;  // Of ReceiveQueue::kViewer, in datagrams.
+  HandshakeBudget handshake_budget_;
+  absl::flat_hash_map<Endpoint, Handshake> handshakes_;  // Those that wait.
+  HandshakeOrder handshake_order_;
+  std::vector<Endpoint> handshake_peers_;  // By the index in `handshake_order_`.
+  int buffer_capacity_;                    // Of ReceiveQueue::kViewer, in datagrams.
   std::array<SocketBuffer, kReceiveQueues.size()> buffers_;
   int datagram_count_ = 0;            // In all buffers.
   LinkTime poll_time_ = -kLinkNever;  // When the latest iteration began.

@@ -26,6 +26,7 @@ class TransportCostModel {
   // Returns the microseconds of a handshake if `peer` had no session, and otherwise 0.
   double charge_received_datagram(LinkTime now, const Endpoint& peer);
   [[nodiscard]] double compute_send_cost_us(const Endpoint& peer, int datagram_count) const;
+  void close_session(const Endpoint& peer) { receive_times_.erase(peer); }
   void close_sessions() { receive_times_.clear(); }
 
  private:

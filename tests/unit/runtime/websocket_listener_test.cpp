@@ -184,6 +184,13 @@ TEST_F(WebSocketListenerTest, ClosesASessionThatSendsMoreThanItsLimit) {
   EXPECT_LT(pong_count, 500);
 }
 
+TEST_F(WebSocketListenerTest, HandshakeOfAClientThatHasClosedIsNotComputed) {
+  shutdown(add_client(kViewerAddress, 0).descriptor.get(), SHUT_WR);
+  run_until(
+      [&] { return listener.get_statistics().failed_handshake_count + listener.get_statistics().opened_count > 0; });
+  EXPECT_EQ(listener.get_statistics().opened_count, 0U);
+}
+
 TEST_F(WebSocketListenerTest, HandshakeOfAnotherAddressPassesAFlood) {
   // As while media waits, only 2% of the cap remain, and the handshakes have used them up.
   PacedOutput& output = server.get_output();

@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "support/flooded_server.h"
+#include "support/handshake_runner.h"
 #include "webtransport/webtransport_client.h"
 #include "webtransport/webtransport_server.h"
 
@@ -67,6 +68,7 @@ class WebTransportFloodTest : public FloodedServer, public testing::Test {
         entry->second.tunnel.receive_packet(now, {packet.source, packet.payload});
       }
     }
+    run_all_handshakes(now, tunnel);
     tunnel.process_timeouts(now);
     for (auto& [endpoint, browser] : browsers) browser.tunnel.process_timeouts(now);
     ASSERT_LE(tunnel.get_session_count(), kMaxSessionCount + kMaxSessionCount / kHandshakeReserveDivisor);

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "protocol/control_messages.h"
+#include "support/handshake_runner.h"
 #include "support/sample_segment.h"
 #include "webtransport/packet_keys.h"
 #include "webtransport/webtransport_client.h"
@@ -103,6 +104,7 @@ class WebTransportTest : public testing::Test, public TransportBudget {
           if (client.endpoint == packet.destination) client.tunnel.receive_packet(now, {packet.source, packet.payload});
         }
       }
+      if (has_cpu_time) run_all_handshakes(now, *server);
       server->process_timeouts(now);
       for (Client& client : clients) client.tunnel.process_timeouts(now);
     }
@@ -127,6 +129,7 @@ class WebTransportTest : public testing::Test, public TransportBudget {
   Random random{1};
   double loss = 0;
   ClientProfile client_profile = ClientProfile::kGeneric;
+  bool has_cpu_time = true;  // For handshakes.
   bool is_under_cap = true;
   bool has_excess_budget = true;
   DataSize charged_size;
@@ -143,6 +146,43 @@ TEST_F(WebTransportTest, FirstDatagramArrivesAfterTwoAndAHalfRoundTrips) {
   advance_time(5 * kOneWayDelay + 10ms);
   EXPECT_THAT(server_host.received, testing::ElementsAre(testing::ElementsAreArray(kHello)));
   EXPECT_EQ(server_host.last_source, client.endpoint);
+}
+
+TEST_F(WebTransportTest, DeferredHandshakeIsComputedOnceAndNeedsNoFurtherRetransmission) {
+  client_profile = ClientProfile::kChromium;
+  has_cpu_time = false;
+  add_client();
+  advance_time(2500ms);
+  EXPECT_EQ(server->get_session_count(), 0U);
+  EXPECT_TRUE(server->run_handshake(now, TrafficClass::kUnauthenticated));
+  EXPECT_FALSE(server->has_waiting_handshake());
+  advance_time(4 * kOneWayDelay + 20ms);
+  EXPECT_EQ(server_host.received.size(), 1U);
+}
+
+TEST_F(WebTransportTest, HandshakeOfAClientThatHasFallenSilentIsNotComputed) {
+  has_cpu_time = false;
+  Client& client = add_client();
+  advance_time(1s);
+  client.discards_output = true;
+  advance_time(kMaxHelloAge);
+  EXPECT_TRUE(server->has_waiting_handshake());
+  EXPECT_FALSE(server->run_handshake(now, TrafficClass::kUnauthenticated));
+  EXPECT_FALSE(server->has_waiting_handshake());
+}
+
+TEST_F(WebTransportTest, ClientThatHasLostAllSessionsStartsOneHandshakeAtATime) {
+  Client& client = connect_client();
+  const Burst other_burst{Endpoint::from_ipv4(0x7F000001, 7001), {}, kHello};
+  client.tunnel.send_burst(now, other_burst);
+  advance_time(40s);
+  ASSERT_EQ(client.tunnel.get_session_count(), 0U);
+  client.send_message(kHello);
+  client.tunnel.send_burst(now, other_burst);
+  EXPECT_EQ(client.tunnel.get_session_count(), 1U);
+  advance_time(1s);
+  client.tunnel.send_burst(now, other_burst);
+  EXPECT_EQ(client.tunnel.get_session_count(), 2U);
 }
 
 TEST_F(WebTransportTest, DeliversEveryMessageThatAViewerSends) {

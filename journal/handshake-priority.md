@@ -1,0 +1,58 @@
+# Handshakes in the CPU time that media leaves
+
+## Problem
+
+A restart of a busy pool cost each browser about five segments ([the bug](bugs/restart-of-a-pool-of-browsers.md)). A seeder computed a QUIC handshake as soon as it read the Initial, 16 packets for each
+batch of bursts, so handshakes took up to three quarters of a saturated thread. WebSocket had its own queue with 2 ms for each iteration, and then slept for the poll interval although handshakes waited.
+
+## The limit
+
+A browser needs one session to play, and five or six to be safe. At 77% load, one handshake for each browser takes about 0.6 s of the pool's time, and all of them over 3 s. The live delay has about 3 s to spare.
+So a restart can be free only if every browser's first handshake and its media precede the other handshakes.
+
+## Design
+
+- `HandshakeBudget` is the one rule for both TLS transports, and the simulator runs the same class. Handshakes run unless bursts wait for the thread, and then get a quarter of its running time.
+- `HandshakeOrder` is the order that WebSocket had, now also for QUIC and the simulator.
+- `InitialQueue` holds QUIC's waiting connections outside the socket. Retransmissions join their entry, and the Retry is sent before the wait.
+- After each QUIC handshake the thread reads another batch of the handshake socket, so that a client's Finished does not wait behind new Initials.
+
+A native Hello stays outside the budget. It costs about a fortieth of a TLS handshake, and 16 for each 64 bursts are already less than a quarter.
+
+## Each change
+
+**Simulated**, seed 1: 1,400 browsers, eight seeders of 0.12 cores at 70%, a restart of 0.2 s. The simulated browser starts all of its handshakes at once, as Firefox and WebSocket do. Compare rows only within a column.
+
+| seeder | skips | with the viewer's changes for the loss of a site |
+| --- | --- | --- |
+| 0.4.0 | 7,320 | |
+| an eighth of a backlogged thread for handshakes | 2,697 | 2,684 |
+| half | 2,103 | 1,863 |
+| an eighth, but only once the backlog is 200 ms old | 2,570 | |
+| half, in an order shuffled by up to 1 s; 3 s | | 2,764; 2,770 |
+| an eighth, shuffled likewise | | 2,881; 2,861 |
+
+The quarter lies between the two measured shares. Half is better after a restart, but takes more from established viewers under a flood or a crowd; that side was not measured.
+
+**Real processes**, `bench/browser_faults.py --faults restart --transports webtransport --viewers 600 --fault-time-s 19`, with about 0.7 cores for six seeders. These are single runs on a machine whose speed varied twofold, with 9,600 segments each.
+
+| seeder | `load` starts all handshakes at once | `load` starts one first, as the page does in Chromium |
+| --- | --- | --- |
+| 0.4.0 | 1,213 | 780 |
+| with the budget | 1,146, at 92% load instead of 80% | 169, 54 |
+
+Neither change suffices alone. [The bug's entry](bugs/restart-of-a-pool-of-browsers.md) has the final runs.
+
+## What failed
+
+- **The queue without further reads of the socket.** A backlogged thread read 16 datagrams in an iteration that also read 512 of its window. It computed 750 handshakes before it answered one Hello, as 0.4.0 did.
+- **A shuffled order.** I expected that seeders with independent orders would give more browsers their first session early. It was worse on each setting, and was not traced.
+- **Deferring handshakes whenever the scheduler reported a CPU backlog.** That state includes a late thread that waits for its cap. Its running time then does not advance, and a simulation never ended. Only bursts that can leave now defer a handshake.
+- **Calibrating the benchmark by the core's idle time.** Processes of the idle scheduling class made the core look full. It now reads the processes' running times.
+
+## What stands in the way
+
+- Firefox and WebSocket start all handshakes at once. The browsers that are first in the queues get six sessions before the last get one. The page's rule for Chromium should apply to them too.
+- `load` holds its latest datagram during a handshake, while the page probes when the session opens. It may therefore resume later than a page.
+- With 128 waiting handshakes, each further one costs two Retries of about 35 µs, since a browser's ClientHello has two packets.
+- There is no TLS resumption. It would save only the signature, about an eighth of a handshake.
