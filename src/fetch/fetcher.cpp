@@ -173,7 +173,9 @@ void Fetcher::receive_datagram(TimePoint now, const Datagram& datagram) {
 }
 
 void Fetcher::detect_pause(TimePoint now) {
-  if (now - std::max(next_timeout_, std::exchange(last_call_time_, now)) < kPauseThreshold) return;
+  const Duration delay = now - std::max(next_timeout_, std::exchange(last_call_time_, now));
+  state_.host.add_delay(delay);
+  if (delay < kPauseThreshold) return;
   resume_time_ = now;
   for (auto& path : state_.paths) path->record_pause(now);
 }
@@ -279,6 +281,8 @@ void Fetcher::process_timeouts(TimePoint now) {
   if (now < next_timeout_) return;
   prefetch_state(state_);
   detect_pause(now);
+  state_.host.record_timeout(now);
+  state_.link.set_host_late(state_.host.is_saturated());
   next_timeout_ = kNever;
   state_.link.update_rates(now, state_.paths, state_.subscription.profile.get_rate());
   update_jobs(now);

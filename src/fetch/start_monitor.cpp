@@ -21,6 +21,7 @@ void StartMonitor::record_outcome(const FetchState& state, const Download& downl
       missed_duration_ / 1s, wire_rate.to_mbps(), state.link.get_loss() * 100, state.rtt / 1ms);
   if (const double headroom = compute_link_headroom(state); headroom < 2)
     message += fmt::format("; the link carries about {:.1f} Mbit/s", (wire_rate * headroom).to_mbps());
+  if (state.is_host_overloaded()) message += "; this machine lacks CPU time";
   output_.emit_event(LogEvent{LogEvent::Level::kWarning, std::move(message)});
 }
 

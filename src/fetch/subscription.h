@@ -9,6 +9,10 @@ namespace braidcast {
 
 // What a client knows of one stream. None of it is valid for another stream.
 struct Subscription {
+  // Whether `download` cannot be played without the segment before it. Until its commit exists, the last group's length
+  // predicts the next keyframe.
+  [[nodiscard]] bool needs_predecessor(const Download& download) const;
+
   Downloads downloads;
   StreamProfile profile;
   BacklogCutoff backlog_cutoff;

@@ -18,6 +18,7 @@ constexpr Duration kIdleDuration = 1500ms;
 constexpr Duration kMaxReplicationDelay = 400ms;
 // A playing viewer's requests are its only keep-alives, and its polls back off so that a stalled pool can recover.
 constexpr PollIntervals kViewerPollIntervals{2200ms, 120ms, 600ms, 0.75};
+constexpr Duration kBackoffPollInterval = 500ms;
 constexpr Duration kStalledRequestInterval = 600ms;  // To each sender of a stalled pool.
 constexpr Duration kRequestSpacing = 2500us;         // What a request with a few jobs takes on an uplink of 0.5 Mbit/s.
 // For the edge of a seeder that refuses the viewer. A segment is due seconds after it begins, so several can be lost.
@@ -100,6 +101,7 @@ void ViewerFetcher::remove_segment(TimePoint now, SegmentNumber segment) {
     start_monitor_.record_outcome(state_, *download);
     state_.record_outcome(*download);
     state_.subscription.backlog_cutoff.record_outcome(now, state_, *download);
+    state_.overload_control.record_outcome(now, state_, *download);
   }
   Fetcher::remove_segment(now, segment);
 }
@@ -139,6 +141,9 @@ void ViewerFetcher::supply_packets(TimePoint now, PacketHeader header, ByteView 
 
 TimePoint ViewerFetcher::get_commit_due_time() const {
   const Duration duration = state_.subscription.profile.get_segment_duration();
+  // Only polls bring the commits, and the host delays each poll and each answer.
+  if (state_.overload_control.is_backing_off())
+    return get_newest_commit_time() + duration * 3 / 2 + 2 * (kBackoffPollInterval + state_.host.get_delay());
   TimePoint part_time = kDistantPast;
   for (const Download& download : state_.subscription.downloads) {
     if (const int count = download.get_known_part_count())
@@ -232,6 +237,8 @@ void ViewerFetcher::update_jobs(TimePoint now) {
   is_playing_ = is_playing_ || has_granted_stream(state_);
   schedule_timeout(outage_detector_.check_senders(now, state_, state_.paths));
   if (state_.senders.empty() && std::ranges::any_of(state_.paths, &Path::is_reliable)) update_senders();
+  schedule_timeout(state_.overload_control.update_backoff(now, state_));
+  if (state_.overload_control.is_backing_off()) poll_next_sender(now);
   if (state_.has_reliable_senders) return update_reliable_jobs(now);
   get_job_table().finish_jobs(now, job_monitor_);
   schedule_timeout(job_monitor_.probe_link_queue(now, state_.paths));
@@ -239,6 +246,13 @@ void ViewerFetcher::update_jobs(TimePoint now) {
   state_.subscription.backlog_cutoff.update_cutoff(now, state_, get_last_packet_time());
   if (!has_ample_spare_capacity(state_)) job_monitor_.record_shortage(now);
   schedule_timeout(scheduler_.schedule_jobs(now));
+}
+
+// Announcements would cost the host as many datagrams as the media. Keep-alives that take turns also show each segment.
+void ViewerFetcher::poll_next_sender(TimePoint now) {
+  if (state_.senders.empty()) return;
+  const auto [next, last] = std::ranges::minmax(state_.senders, {}, &Path::get_last_send_time);
+  if (now - last->get_last_send_time() >= kBackoffPollInterval) poll_sender(now, next->get_endpoint());
 }
 
 void ViewerFetcher::update_reliable_jobs(TimePoint now) {
@@ -258,8 +272,9 @@ void ViewerFetcher::send_requests(TimePoint now) {
   // A viewer that omits a segment gets no burst that would show it the next one.
   const bool omits_segment =
       state_.has_reliable_senders && std::ranges::any_of(state_.subscription.downloads, &Download::is_abandoned);
-  const bool needs_announcements = now > announcement_time || omits_segment;
-  if (!needs_announcements) schedule_timeout(announcement_time + 1ms);
+  const bool needs_announcements =
+      (now > announcement_time || omits_segment) && !state_.overload_control.is_backing_off();
+  if (!needs_announcements && now <= announcement_time) schedule_timeout(announcement_time + 1ms);
   // Jobs that wait for a part would otherwise leave together when it arrives.
   const DataRate pacing_rate = state_.has_reliable_senders ? DataRate{} : state_.link.get_pacing_rate();
   const bool has_exact_timing = !state_.has_reliable_senders && state_.link.has_shallow_queue();

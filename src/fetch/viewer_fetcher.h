@@ -73,6 +73,7 @@ class ViewerFetcher final : public Fetcher {
   void update_senders() override;
   JobMonitor& get_job_monitor() override;
   void update_jobs(TimePoint now) override;
+  void poll_next_sender(TimePoint now);
   void update_reliable_jobs(TimePoint now);
   void send_requests(TimePoint now) override;
   void apply_status(TimePoint now, Path& path) override;

@@ -107,9 +107,10 @@ void ViewerJobMonitor::record_sent_job(TimePoint now, Path& path, const PendingJ
     const bool is_home_rate = arrival_rate < path.get_upload_cap() * kMeasurableCapFraction;
     sample.arrival_rate = is_home_rate ? arrival_rate : kUnlimitedRate;
   }
-  // Only a fast burst of a sender that lacks CPU time says anything about the home link.
-  if (has_cpu_backlog(path)) {
-    if (sample.arrival_rate < get_state().subscription.profile.get_rate() * 2) sample.arrival_rate.reset();
+  // Only a fast burst of a sender that lacks CPU time says anything about the home link. A late host reads it at once.
+  if (const bool is_host_late = get_state().host.is_saturated(); is_host_late || has_cpu_backlog(path)) {
+    if (is_host_late || sample.arrival_rate < get_state().subscription.profile.get_rate() * 2)
+      sample.arrival_rate.reset();
     sample.queue_delay.reset();
     sample.is_split = false;
   }

@@ -192,7 +192,7 @@ bool LinkModel::detect_gradual_rise(TimePoint now) {
 void LinkModel::add_busy_period(TimePoint now, const Path& path, const BusyPeriod& period) {
   // While other slow paths are still being found, only a fast period says anything about the home link.
   const bool is_slow_period = kMaxIpPacketSize * period.packet_count < stream_rate_ * 2 * period.duration;
-  if (path.get_bottleneck_detector().has_bottleneck() ||
+  if (is_host_late_ || path.get_bottleneck_detector().has_bottleneck() ||
       ((now < period_evidence_time_ || has_cpu_backlog(path)) && is_slow_period))
     return;
   const std::optional<DataRate> step_rate = capacity_.add_period(now, period, path.get_upload_cap());
@@ -215,16 +215,18 @@ void LinkModel::add_packet(TimePoint now, const Path& path, const PendingJob* jo
 void LinkModel::add_status(TimePoint now, const Path& path) {
   if (!features_.has_link_limits) return;
   const bool follows_step = now < step_time_ + kStepDuration;
-  const std::optional<BusyPeriod> period =
-      queue_.add_status(now, path.get_id(), has_cpu_backlog(path) ? 0ms : path.compute_status_delay(now),
-                        path.get_status().burst_packet_count, follows_step);
+  const std::optional<BusyPeriod> period = queue_.add_status(
+      now, path.get_id(), is_host_late_ || has_cpu_backlog(path) ? 0ms : path.compute_status_delay(now),
+      path.get_status().burst_packet_count, follows_step);
   const bool is_burst = has_exact_periods(path) && path.get_status().burst_packet_count >= BurstSizer::kMinBurstSize;
   if (period && (is_burst || is_buffering())) add_busy_period(now, path, *period);
   // The Status of a split job does not show when its packets entered the queue.
   const bool splits_bursts = path.get_upload_cap() < stream_rate_ * kSplittingCapFactor;
   const bool drops_packets =
       (has_shallow_queue() && !has_recent_step()) || (get_loss() > kMaxRandomLoss && !follows_step);
-  if (splits_bursts || drops_packets) queue_.clear_buffering();
+  if (splits_bursts || drops_packets || is_host_late_) queue_.clear_buffering();
+  // The first datagrams that a host delays look like a fade.
+  if (is_host_late_) step_time_ = kDistantPast;
 }
 
 void LinkModel::update_link_rates(TimePoint now, Paths& paths) {
@@ -312,7 +314,7 @@ void LinkModel::update_common_delay(const Paths& paths) {
       queue_delays.push_back(estimates.get_queue_delay());
   }
   std::ranges::sort(queue_delays);
-  if (!queue_delays.empty())
+  if (!queue_delays.empty() && !is_host_late_)
     detector_.set_common_delay(queue_delays[queue_delays.size() / 2 - (queue_delays.size() > 1 ? 1 : 0)]);
 }
 

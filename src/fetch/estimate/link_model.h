@@ -23,6 +23,8 @@ class LinkModel {
   // For the newest Status of `path`.
   void add_status(TimePoint now, const Path& path);
   void update_rates(TimePoint now, Paths& paths, DataRate stream_rate);
+  // While the client's host is saturated, arrival times measure that host instead of the link.
+  void set_host_late(bool is_late) { is_host_late_ = is_late; }
 
   [[nodiscard]] const DownlinkQueue& get_queue() const { return queue_; }
   [[nodiscard]] bool is_buffering() const { return queue_.is_buffering(); }
@@ -116,6 +118,7 @@ class LinkModel {
   double max_common_loss_ = 1;  // That of the cleanest path. More loss on others is their senders'.
   bool is_starting_ = true;     // No part has measured the link yet.
   bool has_slow_paths_ = false;
+  bool is_host_late_ = false;
   int shared_interval_count_ = 0;
 };
 

@@ -63,7 +63,9 @@ SegmentForecasts ReliableScheduler::select_segments(TimePoint now, const RateAll
   // A full window alone shows no slow link, since a retransmission fills it at any rate.
   const bool is_congested =
       state_.window.is_link_limited() && link_rate < stream_rate * 1.5 && link_rate <= granted_rate;
-  const SkipReason reason = is_congested ? SkipReason::kCongestion : SkipReason::kIncomplete;
+  const SkipReason reason = state_.is_host_overloaded() ? SkipReason::kLate
+                            : is_congested              ? SkipReason::kCongestion
+                                                        : SkipReason::kIncomplete;
 
   const SegmentForecasts forecasts = forecast_segments(now, state_);
   SegmentForecasts selection = select_reliable_segments(now, state_, forecasts, std::min(link_rate, granted_rate));

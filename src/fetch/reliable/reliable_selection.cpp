@@ -5,6 +5,7 @@
 #include <iterator>
 
 #include "fetch/schedule/link_rate_selection.h"
+#include "fetch/schedule/segment_selection.h"
 
 namespace braidcast {
 namespace {
@@ -75,9 +76,10 @@ SegmentForecasts select_reliable_segments(TimePoint now, const FetchState& state
                                           DataRate rate) {
   if (!state.policy.whole_skips) return forecasts;
   SegmentForecasts candidates;
-  std::ranges::copy_if(forecasts, std::back_inserter(candidates), [&](const SegmentForecast& forecast) {
-    return !state.subscription.backlog_cutoff.is_dropped(state, *forecast.download);
-  });
+  std::ranges::copy_if(select_by_host_load(now, state, forecasts), std::back_inserter(candidates),
+                       [&](const SegmentForecast& forecast) {
+                         return !state.subscription.backlog_cutoff.is_dropped(state, *forecast.download);
+                       });
   if (state.window.is_link_limited())
     return select_by_link_rate(now, state, candidates, forecast_link(now, state, rate));
   int queued_count = count_outstanding_packets(now, state);

@@ -36,16 +36,6 @@ DataRate compute_required_rate(TimePoint now, const FetchState& state, const Seg
   return kMaxIpPacketSize * packet_count / duration / std::lerp(kFinalRateFraction, initial_fraction, missing_fraction);
 }
 
-// A slow link must begin a segment before its commit exists, so the last group's length predicts the next keyframe.
-bool needs_predecessor(const Subscription& subscription, const Download& download) {
-  if (download.has_commit() || subscription.recent_commits.empty()) return download.needs_predecessor();
-  const Commit& commit = subscription.recent_commits.back();
-  const GroupPosition& group = commit.group;
-  const int period = std::max(group.segment_count, group.previous_segment_count);
-  return download.get_segment() > commit.descriptor.segment && period > 1 && !group.is_in_break() &&
-         (download.get_segment() - commit.descriptor.segment + group.segment_count - 1) % period != 0;
-}
-
 bool has_predecessor(const FetchState& state, const Download& download, const SegmentForecasts& selection) {
   const Download* previous = find_download(state.subscription.downloads, download.get_segment() - 1);
   if (previous == nullptr) return state.subscription.has_played && !state.subscription.has_skipped_last;
@@ -58,7 +48,7 @@ SegmentForecasts select_by_link_rate(TimePoint now, const FetchState& state, con
                                      const LinkForecast& link) {
   DataRate min_rate = kUnlimitedRate;
   for (const SegmentForecast& forecast : forecasts) {
-    if (forecast.predict_part_time(0) < now && !needs_predecessor(state.subscription, *forecast.download) &&
+    if (forecast.predict_part_time(0) < now && !state.subscription.needs_predecessor(*forecast.download) &&
         forecast.count_missing_packets() >= forecast.likely_count / 16)
       min_rate = std::min(min_rate, compute_required_rate(now, state, forecast, link));
   }
@@ -66,7 +56,7 @@ SegmentForecasts select_by_link_rate(TimePoint now, const FetchState& state, con
   for (const SegmentForecast& forecast : forecasts) {
     const Download& download = *forecast.download;
     if (compute_required_rate(now, state, forecast, link) <= std::max(link.rate, min_rate) &&
-        (!needs_predecessor(state.subscription, download) || has_predecessor(state, download, selection)))
+        (!state.subscription.needs_predecessor(download) || has_predecessor(state, download, selection)))
       selection.push_back(forecast);
   }
   return selection;

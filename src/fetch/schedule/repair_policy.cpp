@@ -80,7 +80,9 @@ int compute_cpu_copy_limit(const FetchState& state, int round_count, bool is_req
 
 }  // namespace
 
-bool has_cpu_backlog(const FetchState& state) { return state.pool_delay > 0ms && state.is_pool_saturated(); }
+bool has_cpu_backlog(const FetchState& state) {
+  return (state.pool_delay > 0ms && state.is_pool_saturated()) || state.host.is_saturated();
+}
 
 int compute_repair_copy_count(double loss, int round_count, bool was_repaired) {
   // The acceptable probability that all copies of this round fail, by rounds left. A first repair concerns many

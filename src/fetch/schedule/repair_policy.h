@@ -8,7 +8,8 @@ namespace braidcast {
 inline constexpr int kSufficientRoundCount = 6;  // With this many rounds left, copies are rarely needed.
 inline constexpr int kScarceRoundCount = 3;      // With no more than these, every repair needs them.
 
-// Such a backlog leaves all viewers few rounds. Copies and separate repairs would then keep it from draining.
+// At the senders or on the viewer's own host. Such a backlog leaves all viewers few rounds. Copies and separate repairs
+// would then keep it from draining.
 bool has_cpu_backlog(const FetchState& state);
 inline constexpr int kMaxCopyCount = 9;
 inline constexpr Duration kTimerMargin = 35ms;

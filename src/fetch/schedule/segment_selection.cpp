@@ -15,9 +15,6 @@ namespace {
 constexpr Duration kNegligibleDuration = 200ms;
 // Of the stream's rate. With this much, only a late start keeps a segment from arriving in time.
 constexpr double kSufficientRateFactor = 1.5;
-// A segment loses a few packets at the lower ratio. At the higher, one round of copies cannot replace them all.
-constexpr double kOneRoundLoss = 0.005;
-constexpr double kTwoRoundLoss = 0.05;
 constexpr Duration kFullPoolReserve = 800ms;  // A full pool's rate is too uncertain for less, however clean the link.
 constexpr Duration kCpuShortageReserve = 1600ms;
 // Of the time that a segment has after its ingest, which a short live delay makes less than the reserve.
@@ -39,8 +36,6 @@ int count_unsent_packets(TimePoint now, const FetchState& state, const Download&
   }
   return packet_count;
 }
-
-double count_repair_rounds(double loss) { return loss > kTwoRoundLoss ? 2.5 : loss > kOneRoundLoss ? 1.5 : 0.5; }
 
 // A new viewer reaches the expected rate only once its first bursts have measured the link.
 TimePoint compute_start_time(TimePoint now, const FetchState& state) {
@@ -193,8 +188,18 @@ LinkForecast forecast_link(TimePoint now, const FetchState& state) {
 
 }  // namespace
 
-SegmentForecasts select_segments(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts) {
-  if (!state.policy.whole_skips || forecasts.empty()) return forecasts;
+SegmentForecasts select_by_host_load(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts) {
+  SegmentForecasts selection;
+  std::ranges::copy_if(forecasts, std::back_inserter(selection), [&](const SegmentForecast& forecast) {
+    return !state.overload_control.is_omitted(now, state, *forecast.download);
+  });
+  return selection;
+}
+
+SegmentForecasts select_segments(TimePoint now, const FetchState& state, const SegmentForecasts& all_forecasts) {
+  if (!state.policy.whole_skips) return all_forecasts;
+  const SegmentForecasts forecasts = select_by_host_load(now, state, all_forecasts);
+  if (forecasts.empty()) return forecasts;
   BRAIDCAST_ASSERT(std::ranges::is_sorted(forecasts, {},
                                           [](const SegmentForecast& forecast) { return forecast.download->deadline; }));
   const bool is_rate_uncertain = state.link.is_buffering() || is_start_overdue(now, state);
@@ -214,6 +219,7 @@ bool can_start_playing(TimePoint now, const FetchState& state) {
 }
 
 SkipReason find_abandonment_reason(const FetchState& state) {
+  if (state.is_host_overloaded()) return SkipReason::kLate;
   DataRate allowed_rate;
   for (const Path* path : state.senders) allowed_rate += path->get_allowed_rate();
   const DataRate required_rate = state.subscription.profile.get_rate() * kSufficientRateFactor;

@@ -5,6 +5,10 @@
 
 namespace braidcast {
 
+// Returns the `forecasts` for which the viewer's host has CPU time. See HostOverloadControl.
+[[nodiscard]] SegmentForecasts select_by_host_load(TimePoint now, const FetchState& state,
+                                                   const SegmentForecasts& forecasts);
+
 // An earliest-deadline-first feasibility test. Returns the `forecasts` that can arrive in time for their repairs.
 // The decision is repeated on every pass, because the rate may rise and a segment may be smaller than predicted.
 [[nodiscard]] SegmentForecasts select_segments(TimePoint now, const FetchState& state,

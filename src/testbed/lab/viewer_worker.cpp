@@ -23,8 +23,9 @@ class ViewerMachine : public NodeDecorator {
   void receive_datagram(TimePoint now, const Datagram& datagram) override {
     if (!is_paused_) NodeDecorator::receive_datagram(to_node_time(now), datagram);
   }
-  void process_timeouts(TimePoint now) override {
-    if (!is_paused_) NodeDecorator::process_timeouts(to_node_time(now));
+  // The process may have been preempted in the link's work, and a stale time would hand a segment over too late.
+  void process_timeouts(TimePoint /*now*/) override {
+    if (!is_paused_) NodeDecorator::process_timeouts(to_node_time(read_clock()));
   }
   [[nodiscard]] TimePoint get_next_timeout() const override {
     constexpr Duration kMaxConvertedDuration = 24h * 365;  // The clock model counts nanoseconds.
@@ -127,7 +128,7 @@ class LabViewer : public ViewerSocket, private RecordedNode {
       const std::string& name = world.get_streams()[choice.stream_index].name;
       recorder_ = recorder_->switch_stream(begin_input(now), make_viewer_profile(world, node_index_, choice.start_time),
                                            compute_stream_number(name));
-      viewer_.switch_stream(machine_.to_node_time(now), name);
+      viewer_.switch_stream(machine_.to_node_time(read_clock()), name);
       schedule_switch(choice.end_time);
     });
   }
