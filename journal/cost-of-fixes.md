@@ -29,4 +29,8 @@ bench/capacity.py --systems SYSTEM --viewers N --repeats 1 --backend zero-copy -
 | `chromium-match` | 600 | 899, 808, 936 | 770, 900, 809 | -10% | 0 of 41,215; 0 of 40,729 |
 | `websocket-match` | 400 | 661, 602, 637 | 615, 573, 546 | -10% | 71 of 27,078; 61 of 27,002 |
 
-Each pair of ranges overlaps, so three runs do not give the size of the cost, but all three medians fell. It was not profiled. The accounts for each token and address are the first suspect.
+Each pair of ranges overlaps, so three runs do not give the size of the cost, but all three medians fell. The accounts for each token and address were the first suspect.
+
+**There is no such cost for native viewers or WebTransport.** With seeders of both versions on one core at the same time (`bench/compare_seeders.py`, on a busy Zen 5 machine), 38a0f955 took
+1.006, 0.987 and 1.002 times the process time of 6f054a34 for native viewers, and 1.010, 0.992 and 1.009 times for Chromium. In a profile, `TokenPacer` has about 0.2%.
+All those viewers share one token. WebSocket was not measured again.
