@@ -12,6 +12,8 @@ One machine has neither a software network nor stolen time, and those are why th
 1. Which of them change skips or busy cores? Twenty machines of 2 cores are the fewest of which several are slow.
 2. Does the advertised machine load cause the uneven sending? That needs machines of one core, which 100 viewers nearly saturate. Thirty show a tenth that differs.
 3. Without those differences, does the product pass on 40 machines of 2 cores? Do jumbo datagrams or the clock tolerance hide anything there?
+4. Do more viewer processes, a heap that is touched in advance, or a viewer that reacts to its own lateness end the skips that then follow the takeover?
+5. If machines of 2 cores fail, do those of 3 pass?
 
 All figures are from real virtual machines unless they say otherwise. Their speeds differ by up to a factor of 2, and their network is a user-space tunnel. No machine was excluded or replaced.
 
@@ -50,9 +52,20 @@ The guess that even sending would remove the tail was wrong: it multiplied the s
 | Viewers that skip every second poll | It needs those links, and saved 0.02 cores together with them. | Removed. |
 | Seeders that advertise their machine's load | **Yes**, by a factor of 12 to 25 on saturated machines. `seed` would not do it: its estimate counts at most nine times its own 0.05 cores. | Removed, with `Server::set_min_utilization`. |
 | Aligned polls | No, and they gained nothing. | Removed, with `EventLoop::align_polls`. |
-| Jumbo datagrams, bursts of 49 packets, and one datagram for a request's copies | Not by the comparison in [density.md](density.md#jumbo-datagrams). They stand in for a network card's segmentation. | Kept. |
-| A clock tolerance of 50 ms | By 50 ms, which the machines' clocks need. | Kept. |
+| Jumbo datagrams, bursts of 49 packets, and one datagram for a request's copies | **They make the network cheaper than `seed` would find it**, but not the emulated links milder; see below. | Kept, because single packets would cost the tunnel 3.6 cores. The limit has the same datagrams. |
+| A clock tolerance of 50 ms | By 50 ms. One run without it had no `live_edge` or `deadline` violation, but 17 of `replication`. The ten that the report lists are segments with too few holders at their publication. That compares times about 10 ms apart on different clocks. | Kept. One machine and the simulator check that order exactly. |
 | Pings between the machines | No. They add traffic, and keep an overlay's links open as a real network's are. | Kept. |
+
+The comparison of jumbo datagrams had 270 viewers on 20 machines, with a live delay of 1.7 s, so that the links decide the skips. It ran once in each mode.
+
+| mode | skipped at 15% loss and 290 ms, of about 10,100 | at 4.3 Mbit/s, of about 5,160 |
+| --- | --- | --- |
+| Simulated, with bursts of 54 | 695 | 269 |
+| Jumbo datagrams | 972 | 116 |
+| `--max-packets-per-datagram 1` | 1,806 | 517 |
+
+Single packets skipped twice as much, at 14,000 datagrams a second instead of 1,700. On loopback, where they cost nothing, [both modes skipped alike](density.md#jumbo-datagrams), so the difference is probably the tunnel's. **A result with jumbo datagrams therefore
+says nothing about `seed` on a software network without segmentation offload.** Why the narrow links skipped less than in the simulator was not traced.
 
 The links of one machine are harsher than a late `watch` process would find its own. A late worker reads a packet late, delivers it late and sends the next request late, and the bursts that it reads together queue in the emulated link.
 Counting the delay from the kernel's timestamp in all of `lab` would correct part of that. It was not done, because it would make every real-time test milder.
@@ -76,6 +89,17 @@ Sent datagrams per viewer-second, from 21 to 25 s. Real processes on one machine
 
 The real machines of 2 cores had 19.6 in the same period, and 25 in the 7 s after the publisher kill. With 100 viewers each they had 22.5, because the seeders' own messages count twice. The earlier 27 was that of overloaded machines, through a takeover.
 In the simulator, 1.65 of the requests are urgent repairs. Half of those keep the reserve for an outage of the home link, which [scheduler.md](scheduler.md) chose over their cost. A viewer wakes 27 times a second and schedules 18 times, for 11 bursts and 4 ranges.
+
+## Attempts
+
+| change | its own gain | decision |
+| --- | --- | --- |
+| Prefetch a viewer's paths, jobs and downloads before its scheduling pass | The viewers' process took 912, 962 and 901 µs per viewer-second instead of 974, 1,014 and 947, side by side on one core of one machine. That is 0.015 cores. The simulator took 3 to 4% less time in two runs. | Kept. Its reports have equal figures on `low_delay_worst_link`, 12 measured traces and 10 changing links. |
+| No second read of a socket before a late timeout | 937, 1,006 and 930 µs in the same runs. | Dropped: the read keeps a paused process from timing out its senders. |
+| Fewer copies of steps in the emulated link, and a prefetch of packet headers | 786, 885 and 776 µs instead of 788, 896 and 781. The profile had suggested 7%. | Dropped. |
+| Ask one sender that lost none of a repair's packets, while six rounds remain | Simulated, one seed: 7.42 requests per viewer-second instead of 7.56. The guess was 0.42 fewer, which is how often a repair needs a second sender. | Dropped: 0.003 cores do not justify asking the senders that rank last. |
+| Two or four viewer processes, for a larger share of a saturated machine | On 20 machines, one run each: 1,578 skips with one, 973 with two and 6,599 with four, at 1.30, 1.33 and 1.41 busy cores. Stolen time rose from 0.17 to 0.37 cores meanwhile. | Dropped. |
+| Touch the workers' heaps before the start | A new huge page stops a process for 9 ms on these machines, and the viewers' process takes six at the takeover. Still, the same machines skipped 2,396 and 2,904 with it, and 1,464 and 1,919 without. | Dropped. |
 
 ## What stands in the way of 1.2 times the limit
 
