@@ -70,6 +70,15 @@ The idea had been rejected because a lost `CONNECT` would wait as long. The seed
 A `PING` did not work: ngtcp2 detects no loss from the acknowledgement of a packet that has only an ACK frame. A `PATH_CHALLENGE` does.
 With their first 1-RTT packets dropped at a round trip of 100 ms, Chromium 156 repeated them after 335 to 337 ms, against 354 to 367 before, and Firefox after 331 to 361 ms, against 347 to 362.
 
+Real browsers then had outages of 0.8 to 2.5 s, at 8% loss and 40 ms. With either delay, an outage can fill a session's congestion window with the page's repeated 423-byte messages,
+and that session then waits for its next probe. The counts are too small to show a difference, or to exclude one.
+
+| | 25 ms | 250 ms |
+| --- | --- | --- |
+| Chromium: outages after which the fourth session took over 0.9 s to send again | 4 of 28, up to 2.3 s | 7 of 28, up to 4.1 s |
+| Firefox: the same | 1 of 10, 1.3 s | 2 of 10, up to 1.2 s |
+| Skipped segments, both browsers | 1 of 310 | 1 of 309 |
+
 ## What failed
 
 | attempt | result | why not |
