@@ -48,3 +48,44 @@ Repeated stops lost complete segments, because the release guard ended at a quar
 - **Ignoring the link after every late timeout** also raised the skips of stopped viewers, from 82 to 151 at 300 of every 330 ms. Only saturation counts: 81.
 - **A backoff of up to 3 s** returned too late, and ending it faster on an idle host raised the fetched ratio to 1.26 with a keyframe every 4 s. Such a host is also idle while all wait for a keyframe.
 - **Announcements** would cost an idle viewer up to 28 datagrams a second, more than the media. It polls one sender every 500 ms instead.
+
+## Results
+
+Real processes on one core of a busy machine, old and new alternately, with fresh seeds. A shortage lasts 14 s. A quota is the viewers' earlier CPU use divided by the factor. Overhead is about 0.13 without a shortage.
+
+| case | skipped: 0.4.0 | now | overhead: 0.4.0; now |
+| --- | --- | --- | --- |
+| 200 viewers on the software network, of about 6,080 | 5,782, 5,767, 5,804 | 1,184, 1,666, 1,013 | 9.1 to 10.6; 0.16 to 0.18 |
+| Its viewers that never started | 142, 125, 135 | 0, 1, 0 | |
+| 200 viewers, quota factor 1.2, of 6,550 | 0 | 0 | 0.13; 0.13 |
+| Factor 2 | 2,182, 2,142, 1,766 | 867, 874, 209 | 0.36 to 0.48; 0.14 to 0.16 |
+| Factor 4 | 2,341, and 3 `deadline` | 2,326, of which fewer are in the shortage and more after it | 0.42; 0.20 |
+| `load` with 300 viewers, factor 3, of 9,400 | 2,298 | 1,498 | |
+| 40 processes of `watch`, factor 3 | 378 | 278 | |
+| 10 viewers stopped for 1.5 s of every 2, of 330 | 76, and 5 `deadline` | 51, and 4 `deadline` | 0.52; 0.40 |
+| The same for 300 of every 330 ms | 31 | 36 | |
+
+An earlier build was run once with 125 viewers on the software network and a takeover: 175 of 3,225 skipped, where 0.4.0 had collapsed before the takeover and skipped 2,618. Those skips lasted for 7 s.
+
+In the simulator, the fix against the same code without the delay's measurement:
+
+| demand over capacity | played: without; with | fetched over played: without; with | `deadline` violations: without; with |
+| --- | --- | --- | --- |
+| 1.2 | 67%; over 85% | 1.2; under 1.2 | 0; 0 |
+| 2 | 14%; over 45% | 3.3; under 1.2 | 139; 0 |
+| 4 | 10%; over 15% | 2.0; under 1.2 | 818; 0 |
+| 2, with a keyframe every 4 s | 5%; over 30% | 10.5; under 1.2 | 97; 0 |
+
+The figures with the fix are the test's limits, which four to six seeds each met. Simulated viewers are never late otherwise, so `changing_links_search.py` (0 of 35,294), `low_delay_worst_link` (0 of 3,740) and three 4G traces (1 of 318)
+gave the same results before and after.
+
+## What stands in the way
+
+- **Skips do not all end within 2 s.** After the factors 2 and 4, 1 to 3% of the viewers skipped a segment that was due 2 s after the shortage, and the last skip came up to 2 s later than in 0.4.0. An idle host proves nothing until the
+  others have returned, and that takes about 1 s. The simulator test permits 10% of the viewers one skip between 2 and 3 s.
+- **A viewer that has backed off costs a sixth of one that plays**, in passes with a cold cache and a flat profile. At the factor 4, about 15% play, and at 6 almost none.
+- **A sudden sixfold overload delays reports.** One iteration then takes 2 to 3 s before any viewer can react, which caused 17 `deadline` and 2 `live_edge` violations among 300 viewers with an early build. `lab` now reads the clock
+  just before the viewer's pass, which narrows the interval in which a preemption makes a handover late. Its effect was not measured.
+- **A viewer that is stopped for most of each second still wastes bytes.** At 900 of 1,000 ms it skips 320 of 892 with an overhead of 0.78 (simulated), as before. It catches up in each run, so it does not back off.
+  Requesting ahead for the length of the stops is the next thing to try. `KnownIssueMostlyStoppedViewersFetchWhatTheyCannotPlay` shows it.
+- A browser, the C library and WebSocket share this code, but were not measured under a shortage.

@@ -1,5 +1,6 @@
 // Viewers whose own host lacks CPU time play what it allows, fetch little else, and are back soon after the shortage.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/support/shared_host.h"
 
@@ -80,6 +81,15 @@ TEST(RepeatedPauseTest, CompleteSegmentsAreReleasedBeforeTheNextPause) {
   for (const NodeEvent& event : result.events)
     skip_count += std::holds_alternative<SkippedEvent>(event.event) && event.time > 16s;
   EXPECT_EQ(skip_count, 0);
+}
+
+// Expected failure: these viewers catch up in each short run, so they do not back off, but have too few repair rounds.
+TEST(RepeatedPauseTest, KnownIssueMostlyStoppedViewersFetchWhatTheyCannotPlay) {
+  const SimulationResult result = simulate_scenario(R"(duration_s = 30
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 100}]
+      viewers = [{name = "home", count = 30, downlink_mbps = [12, 100], loss_percent = [0, 10], rtt_ms = [20, 290]}]
+      faults = [{at_s = 10.1, action = "pause", target = "home", count = "all", duration_s = 0.9, repeat_every_s = 1}])");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(result.report.total.overhead_ratio.value(), 0.25), "");
 }
 
 }  // namespace
