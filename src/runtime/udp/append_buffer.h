@@ -19,6 +19,10 @@ class AppendBuffer {
 
   // Returns the address of the copy. Requires that `bytes` fit.
   const std::uint8_t* append_bytes(ByteView bytes) {
+    // The kernel then usually hands the same page out again. One that stays free for a second may be returned to the
+    // hypervisor, and its next fault takes 7 ms instead of 0.08. See journal/stream-admission.md.
+    for (; renewed_size_ < size_ + bytes.size(); renewed_size_ += kHugePageSize)
+      release_pages(renewed_size_, kHugePageSize);
     std::uint8_t* copy = memory_.get_data() + size_;
     std::memcpy(copy, bytes.data(), bytes.size());
     size_ += bytes.size();
@@ -26,16 +30,22 @@ class AppendBuffer {
     return copy;
   }
 
-  // Takes new pages. The kernel frees the old ones with their last reference.
+  // Empties the buffer. Each page that it has used is replaced just before its next write, and the others are released.
   void replace_pages() {
-    check_system_call(madvise(memory_.get_data(), capacity_, MADV_DONTNEED), "madvise");
-    size_ = 0;
+    release_pages(renewed_size_, capacity_ - renewed_size_);
+    size_ = renewed_size_ = 0;
   }
 
  private:
+  // The kernel frees them with their last reference.
+  void release_pages(std::size_t offset, std::size_t size) {
+    check_system_call(madvise(memory_.get_data() + offset, size, MADV_DONTNEED), "madvise");
+  }
+
   std::size_t capacity_;
   HugePageMemory memory_;
   std::size_t size_ = 0;
+  std::size_t renewed_size_ = 0;  // Whole pages. Those after it may have contents from before replace_pages.
 };
 
 }  // namespace braidcast
