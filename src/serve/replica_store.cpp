@@ -26,7 +26,7 @@ constexpr int kListedExpiredCount = 16;
 bool ReplicaStore::add_part(TimePoint now, const PartPointer& part) {
   const SegmentNumber segment = part->get_manifest().descriptor.segment;
   if (has_expired(segment)) return false;
-  Entry& entry = entries_[segment];
+  Entry& entry = *find_or_add_entry(segment);
   // An acknowledged segment may be published without this seeder learning of it.
   if (window_.find_commit(segment) == nullptr)
     entry.eviction_time = now + kAcknowledgementLifetime + kRetentionDuration;
@@ -44,13 +44,14 @@ void ReplicaStore::add_commit(TimePoint now, const Commit& commit, std::optional
   if (has_expired(segment) || window_.find_commit(segment) != nullptr) return;
   const TimePoint publication_time{commit.descriptor.ingest_time.time_since_epoch() + commit.ingest_duration +
                                    commit.commit_delay};
-  Entry& entry = entries_[segment];
+  const auto position = find_or_add_entry(segment);
+  Entry& entry = *position;
   entry.commit_epoch = commit.descriptor.epoch;
   entry.min_clock_offset = publication_time - now;
   // Without the clock, the newer commits date the older ones that a restarted seeder fetches after them.
   Duration offset = clock_offset.value_or(entry.min_clock_offset);
-  for (auto other = entries_.upper_bound(segment); !clock_offset && other != entries_.end(); ++other) {
-    if (other->second.commit_epoch == entry.commit_epoch) offset = std::max(offset, other->second.min_clock_offset);
+  for (auto other = position + 1; !clock_offset && other != entries_.end(); ++other) {
+    if (other->commit_epoch == entry.commit_epoch) offset = std::max(offset, other->min_clock_offset);
   }
   const TimePoint latest_publication_time =
       commit.flags.is_end_of_stream ? now : std::min(now, publication_time - offset + kMaxClockError);
@@ -60,20 +61,21 @@ void ReplicaStore::add_commit(TimePoint now, const Commit& commit, std::optional
 }
 
 void ReplicaStore::retain_pending_segments(TimePoint now, SegmentNumber first_segment) {
-  for (auto entry = entries_.lower_bound(first_segment); entry != entries_.end(); ++entry) {
-    if (entry->second.commit_epoch == 0)
-      entry->second.eviction_time = now + kAcknowledgementLifetime + kRetentionDuration;
+  for (auto entry = entries_.rbegin(); entry != entries_.rend() && entry->segment >= first_segment; ++entry) {
+    if (entry->commit_epoch == 0) entry->eviction_time = now + kAcknowledgementLifetime + kRetentionDuration;
   }
 }
 
 void ReplicaStore::evict_segments(TimePoint now) {
+  if (std::ranges::all_of(entries_, [&](const Entry& entry) { return entry.eviction_time > now; })) return;
   // One epoch's segments are published in order, so all that precede an expired one have expired too. That does not
   // hold across epochs, which overlap in a split network.
-  for (const auto& [segment, entry] : entries_) {
-    if (entry.eviction_time <= now && entry.commit_epoch != 0) newest_expired_segments_[entry.commit_epoch] = segment;
+  for (const Entry& entry : entries_) {
+    if (entry.eviction_time <= now && entry.commit_epoch != 0)
+      newest_expired_segments_[entry.commit_epoch] = entry.segment;
   }
-  std::erase_if(entries_, [&](const auto& item) {
-    const auto& [segment, entry] = item;
+  std::erase_if(entries_, [&](const Entry& entry) {
+    const SegmentNumber segment = entry.segment;
     if (!has_expired(segment) && entry.eviction_time > now) return false;
     if (entry.is_stored() && !has_expired(segment)) expired_uncommitted_segments_.insert(segment);
     remove_from_window(segment);
@@ -81,13 +83,18 @@ void ReplicaStore::evict_segments(TimePoint now) {
     if (entry.is_stored()) output_.emit_event(EvictedEvent{segment});
     return true;
   });
-  BRAIDCAST_ASSERT(stored_count_ == std::ranges::count_if(entries_, [&](const auto& item) {
-                     return window_.has_all_parts(item.first) && item.second.is_stored();
+  BRAIDCAST_ASSERT(stored_count_ == std::ranges::count_if(entries_, [&](const Entry& entry) {
+                     return window_.has_all_parts(entry.segment) && entry.is_stored();
                    }));
   while (newest_expired_segments_.size() > kMaxEpochCount)
     newest_expired_segments_.erase(newest_expired_segments_.begin());
   while (expired_uncommitted_segments_.size() > kMaxExpiredUncommittedCount)
     expired_uncommitted_segments_.erase(expired_uncommitted_segments_.begin());
+}
+
+std::vector<ReplicaStore::Entry>::iterator ReplicaStore::find_or_add_entry(SegmentNumber segment) {
+  const auto entry = std::ranges::lower_bound(entries_, segment, {}, &Entry::segment);
+  return entry != entries_.end() && entry->segment == segment ? entry : entries_.insert(entry, {segment});
 }
 
 // The commit that ends a stream stays until the next one begins, for viewers that were cut off.
@@ -117,8 +124,10 @@ bool ReplicaStore::has_stored_segment(SegmentNumber segment) const {
 SegmentSet ReplicaStore::get_stored_segments() const {
   SegmentSet segments;
   for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
-    if (entry->second.is_stored()) segments.append_segment(entry->first);
-    SegmentNumber segment = entry->first - 1;
+    if (entry->is_stored()) segments.append_segment(entry->segment);
+    SegmentNumber segment = entry->segment - 1;
+    // No entry has expired.
+    if (entry + 1 != entries_.rend() && entry[1].segment == segment) continue;
     for (int count = 0; count < kListedExpiredCount && has_expired(segment); ++count)
       segments.append_segment(segment--);
   }
@@ -128,17 +137,18 @@ SegmentSet ReplicaStore::get_stored_segments() const {
 std::vector<ReplicaStore::PromisedSegment> ReplicaStore::find_promised_segments(TimePoint now, TimePoint time,
                                                                                 Duration report_delay) const {
   std::vector<PromisedSegment> segments;
+  segments.reserve(entries_.size());
   int commit_count = 0;
   int uncommitted_count = 0;
   for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
-    const auto& [segment, state] = *entry;
+    const Entry& state = *entry;
     const bool has_commit = state.commit_epoch != 0;
     commit_count += has_commit;
     if (!state.is_stored() || state.eviction_time - kRetentionMargin < time) continue;
     if (!has_commit && !state.is_announced && ++uncommitted_count * target_duration_ > kMaxUncommittedDuration)
       continue;
-    segments.push_back({segment, (commit_count - 1) * target_duration_ < 2 * kSpreadDuration + report_delay &&
-                                     now - state.store_time < kSpreadDuration + report_delay});
+    segments.push_back({state.segment, (commit_count - 1) * target_duration_ < 2 * kSpreadDuration + report_delay &&
+                                           now - state.store_time < kSpreadDuration + report_delay});
   }
   return segments;
 }

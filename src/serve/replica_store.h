@@ -26,7 +26,7 @@ class ReplicaStore {
   // `clock_offset` is that of the commit's epoch, if known. It dates a commit that arrives late.
   void add_commit(TimePoint now, const Commit& commit, std::optional<Duration> clock_offset);
   // Records that a sender announces the stored `segment` as published. Its commit may never arrive.
-  void mark_announced(SegmentNumber segment) { entries_.at(segment).is_announced = true; }
+  void mark_announced(SegmentNumber segment) { find_or_add_entry(segment)->is_announced = true; }
   // Records that the segments from `first_segment` on may still be published.
   void retain_pending_segments(TimePoint now, SegmentNumber first_segment);
   void evict_segments(TimePoint now);
@@ -47,6 +47,7 @@ class ReplicaStore {
 
  private:
   struct Entry {
+    SegmentNumber segment = 0;
     TimePoint eviction_time{};
     TimePoint store_time = kNever;
     SegmentNumber commit_epoch = 0;  // 0 without a commit.
@@ -56,12 +57,14 @@ class ReplicaStore {
     [[nodiscard]] bool is_stored() const { return store_time != kNever; }
   };
 
+  std::vector<Entry>::iterator find_or_add_entry(SegmentNumber segment);
   void remove_from_window(SegmentNumber segment);
   [[nodiscard]] bool has_expired(SegmentNumber segment) const;
 
   NodeOutput& output_;
   SegmentWindow window_;
-  std::map<SegmentNumber, Entry> entries_;
+  // Ascending. Each inventory reads all of them, and with many streams they have left the cache by then.
+  std::vector<Entry> entries_;
   std::map<SegmentNumber, SegmentNumber> newest_expired_segments_;  // By epoch.
   std::set<SegmentNumber> expired_uncommitted_segments_;
   SegmentNumber ended_segment_ = 0;                     // An expired one whose commit is still in the window.

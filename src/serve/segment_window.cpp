@@ -14,25 +14,35 @@ bool has_media_duration(const Commit& commit) { return commit.duration > 1ms; }
 
 }  // namespace
 
+void SegmentWindow::update_entry(SegmentNumber segment, const auto& modify) {
+  auto slot = std::ranges::find_if(slots_, [&](const Slot& other) { return other.segment <= segment; });
+  if (slot == slots_.end() || slot->segment != segment) slot = slots_.insert(slot, {segment});
+  auto entry = slot->entry ? std::make_shared<Entry>(*slot->entry) : std::make_shared<Entry>();
+  modify(*entry);
+  slot->is_settled = entry->commit && entry->has_all_parts();
+  slot->entry = std::move(entry);
+}
+
 void SegmentWindow::add_part(PartPointer part) {
   const PacketHeader header = part->get_manifest().header;
   if (find_part(header.segment, header.part_index) != nullptr) return;
-  Entry& entry = detach_entry(header.segment);
-  if (entry.parts.size() <= header.part_index) entry.parts.resize(header.part_index + 1);
-  entry.parts[header.part_index] = std::move(part);
-  entry.part_mask |= std::uint64_t{1} << header.part_index;
-  entry.packet_count += header.packet_count;
-  entry.last_part_sequence = ++added_part_count_;
-  if (header.is_last_part) entry.part_count = header.part_index + 1;
+  update_entry(header.segment, [&](Entry& entry) {
+    if (entry.parts.size() <= header.part_index) entry.parts.resize(header.part_index + 1);
+    entry.parts[header.part_index] = std::move(part);
+    entry.part_mask |= std::uint64_t{1} << header.part_index;
+    entry.packet_count += header.packet_count;
+    entry.last_part_sequence = ++added_part_count_;
+    if (header.is_last_part) entry.part_count = header.part_index + 1;
+  });
 }
 
 void SegmentWindow::add_commit(const Commit& commit) {
   if (find_commit(commit.descriptor.segment) != nullptr) return;
-  Entry& entry = detach_entry(commit.descriptor.segment);
-  entry.commit = commit;
-  if (entry.part_count == 0) {
-    entry.part_count = (compute_packet_count(commit.media_size) + kPacketsPerPart - 1) / kPacketsPerPart;
-  }
+  update_entry(commit.descriptor.segment, [&](Entry& entry) {
+    entry.commit = commit;
+    if (entry.part_count == 0)
+      entry.part_count = (compute_packet_count(commit.media_size) + kPacketsPerPart - 1) / kPacketsPerPart;
+  });
   if (!commit.flags.is_end_of_stream && has_media_duration(commit)) update_media_rate();
 }
 
@@ -41,7 +51,7 @@ void SegmentWindow::update_media_rate() {
   DataSize size;
   Duration duration{};
   DataRate max_rate;
-  for (const auto& [segment, entry] : slots_) {
+  for (const auto& [segment, entry, is_settled] : slots_) {
     const std::optional<Commit>& commit = entry->commit;
     if (!commit || commit->descriptor.timeline != timeline || !has_media_duration(*commit)) continue;
     size += DataSize{commit->media_size};
@@ -53,12 +63,13 @@ void SegmentWindow::update_media_rate() {
 
 void SegmentWindow::add_missing_segments(const SegmentWindow& other) {
   std::vector<Slot> slots;
-  std::ranges::set_union(slots_, other.slots_, std::back_inserter(slots), std::greater{}, &Slot::first, &Slot::first);
+  std::ranges::set_union(slots_, other.slots_, std::back_inserter(slots), std::greater{}, &Slot::segment,
+                         &Slot::segment);
   slots_ = std::move(slots);
 }
 
 void SegmentWindow::remove_segment(SegmentNumber segment) {
-  std::erase_if(slots_, [&](const Slot& slot) { return slot.first == segment; });
+  std::erase_if(slots_, [&](const Slot& slot) { return slot.segment == segment; });
 }
 
 const Part* SegmentWindow::find_part(SegmentNumber segment, int part_index) const {
@@ -88,7 +99,7 @@ bool SegmentWindow::has_all_parts(SegmentNumber segment) const {
 }
 
 const Commit* SegmentWindow::get_newest_commit() const {
-  for (const auto& [segment, entry] : slots_) {
+  for (const auto& [segment, entry, is_settled] : slots_) {
     if (entry->commit) return &*entry->commit;
   }
   return nullptr;
@@ -96,12 +107,12 @@ const Commit* SegmentWindow::get_newest_commit() const {
 
 DataSize SegmentWindow::compute_size() const {
   std::int64_t packet_count = 0;
-  for (const auto& [segment, entry] : slots_) packet_count += entry->packet_count;
+  for (const auto& [segment, entry, is_settled] : slots_) packet_count += entry->packet_count;
   return DataSize{packet_count * std::int64_t{kPacketSize}};
 }
 
 Edge SegmentWindow::get_edge() const {
-  for (const auto& [segment, entry] : slots_) {
+  for (const auto& [segment, entry, is_settled] : slots_) {
     if (entry->parts.empty()) continue;
     const Manifest& manifest = entry->parts.back()->get_manifest();
     return {segment, manifest.header.part_index, manifest.header.is_last_part};
@@ -113,9 +124,9 @@ Holdings SegmentWindow::get_holdings() const {
   Holdings holdings;
   absl::InlinedVector<const Slot*, Holdings::kMaxPartialCount> partial_slots;
   for (const Slot& slot : slots_) {
-    if (slot.second->commit && slot.second->has_all_parts()) {
-      holdings.published.append_segment(slot.first);
-    } else if (slot.second->part_mask != 0) {
+    if (slot.is_settled) {
+      holdings.published.append_segment(slot.segment);
+    } else if (slot.entry->part_mask != 0) {
       partial_slots.push_back(&slot);
     }
   }
@@ -124,30 +135,22 @@ Holdings SegmentWindow::get_holdings() const {
     // arrived in a restoration.
     const Commit* commit = get_newest_commit();
     std::ranges::sort(std::span(partial_slots).subspan(kNewestPartialCount), {}, [&](const Slot* slot) {
-      const bool is_pending = commit == nullptr || slot->first > commit->descriptor.segment;
-      return std::pair(is_pending ? slot->first : UINT64_MAX, added_part_count_ - slot->second->last_part_sequence);
+      const bool is_pending = commit == nullptr || slot->segment > commit->descriptor.segment;
+      return std::pair(is_pending ? slot->segment : UINT64_MAX, added_part_count_ - slot->entry->last_part_sequence);
     });
     partial_slots.resize(Holdings::kMaxPartialCount);
-    std::ranges::sort(partial_slots, std::greater{}, &Slot::first);
+    std::ranges::sort(partial_slots, std::greater{}, &Slot::segment);
   }
-  for (const Slot* slot : partial_slots) holdings.partial.push_back({slot->first, slot->second->part_mask});
+  for (const Slot* slot : partial_slots) holdings.partial.push_back({slot->segment, slot->entry->part_mask});
   return holdings;
 }
 
 const SegmentWindow::Entry* SegmentWindow::find_entry(SegmentNumber segment) const {
   // Nearly all lookups are for the newest few segments, so a linear search ends sooner than a binary one.
   for (const Slot& slot : slots_) {
-    if (slot.first <= segment) return slot.first == segment ? slot.second.get() : nullptr;
+    if (slot.segment <= segment) return slot.segment == segment ? slot.entry.get() : nullptr;
   }
   return nullptr;
-}
-
-SegmentWindow::Entry& SegmentWindow::detach_entry(SegmentNumber segment) {
-  auto slot = std::find_if(slots_.begin(), slots_.end(), [&](const Slot& other) { return other.first <= segment; });
-  if (slot == slots_.end() || slot->first != segment) slot = slots_.emplace(slot, segment, nullptr);
-  auto entry = slot->second ? std::make_shared<Entry>(*slot->second) : std::make_shared<Entry>();
-  slot->second = entry;
-  return *entry;
 }
 
 }  // namespace braidcast

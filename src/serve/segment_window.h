@@ -46,11 +46,17 @@ class SegmentWindow {
 
     [[nodiscard]] bool has_all_parts() const { return part_count > 0 && part_mask == make_prefix_mask(part_count); }
   };
-  using Slot = std::pair<SegmentNumber, std::shared_ptr<const Entry>>;
+  struct Slot {
+    SegmentNumber segment = 0;
+    std::shared_ptr<const Entry> entry;
+    bool is_settled = false;  // The entry has the commit and all parts. It saves get_holdings a cache miss.
+
+    bool operator==(const Slot&) const = default;
+  };
 
   [[nodiscard]] const Entry* find_entry(SegmentNumber segment) const;
-  // Replaces the segment's entry, which snapshots may share, with a private copy or a new entry.
-  Entry& detach_entry(SegmentNumber segment);
+  // Replaces the segment's entry, which snapshots may share, with a copy or a new entry that `modify` has changed.
+  void update_entry(SegmentNumber segment, const auto& modify);
   void update_media_rate();
 
   std::vector<Slot> slots_;  // Newest first.
