@@ -13,13 +13,15 @@ from harness.sandbox import Process, format_options, run_command, sleep_for, sle
 from harness.stream import start_source
 from harness.usage import get_run_time_s
 
+WINDOW_DURATION_S = 30
+
 
 def list_seeders(testbed: Testbed) -> list[str]:
     return [f"{SERVER_HOST}:{FIRST_SEEDER_PORT + index}" for index in range(testbed.arguments.seeders)]
 
 
 def start_pool(testbed: Testbed, stream_count: int) -> list[Process]:
-    """Returns the seeders, once every stream is being published."""
+    """Returns the seeders, once they hold a full window of every stream."""
     executable, keys = get_braidcast_path(testbed.arguments), testbed.directory / "keys"
     run_command(executable, "keygen", keys)
     endpoints = list_seeders(testbed)
@@ -40,7 +42,8 @@ def start_pool(testbed: Testbed, stream_count: int) -> list[Process]:
                                  input="-")
         testbed.start_process(testbed.server, [executable, "publish", *options], stdin=source.popen.stdout,
                               cores=testbed.client_cores)
-    sleep_for(2 * STARTUP_TIME_S)
+    # Until the windows are full, the seeders also pay for page faults, which would pass for a cost of the viewers.
+    sleep_for(2 * STARTUP_TIME_S + WINDOW_DURATION_S)
     return seeders
 
 
