@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <vector>
 
@@ -37,7 +39,7 @@ class SegmentWindow {
 
  private:
   struct Entry {
-    std::vector<PartPointer> parts;  // By index; null where missing.
+    absl::InlinedVector<PartPointer, 8> parts;  // By index; null where missing.
     std::uint64_t part_mask = 0;
     int part_count = 0;
     int packet_count = 0;                  // Of `parts`.
