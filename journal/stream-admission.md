@@ -70,6 +70,35 @@ A profile with only 800 viewers on three seeders shows what remains: the first c
 That is 55 microseconds a viewer there, and by calculation 4 for a thread with 4,000 viewers. Letting the kernel copy the bursts of streams with under five viewers would save
 about half of it in the first case and nothing in the second, so it was not built.
 
+## Pages that the hypervisor takes back
+
+Real processes on a loaded Zen 5 virtual machine: 600 viewers on three seeders that share one core. Equal runs differ by 30% there, so the evidence is the profile, as the
+difference between one with viewers and one without.
+
+With 32 streams a viewer cost 640 microseconds a second, against 372 with one, and **193 of the difference was the zeroing of the arena's huge pages.** I first planned to allocate the parts
+in huge pages and delete `PartCopies`. That would only have moved the faults into the idle cost, and long-lived parts would have held whole pages. A loop of `madvise` and faults then showed the cause:
+
+| a huge page that is touched again | fault |
+| --- | --- |
+| At once after its release | 0.07 to 0.12 ms |
+| After 0.6 s, in one round of three | 7.5 ms |
+
+The kernel reports free pages to the hypervisor, which takes them back. `PartCopies` released a generation of 32 MiB at once, and needed seconds to touch it again. The cost comes and goes with the
+machine's other allocations: another run of the old code, with 24 streams, had only 10 microseconds of it. That also explains the 291 and 374 above.
+
+| change | its own gain | kept |
+| --- | --- | --- |
+| `AppendBuffer` releases a page just before it writes it again | Zeroing: 13 microseconds a viewer with 24 streams and 6 with one, in one run each. No byte that the kernel references is overwritten, as before. | yes |
+| Reusing pages after a timeout, without the kernel | Not built. A paused receiver on the same machine would read overwritten packets. | no |
+| `ReplicaStore` keeps its entries in a vector, and `SegmentWindow` marks settled slots | The tree walks and `get_holdings` fell from 620 to under 50 microseconds per stream-second, of about 5,900. The total's change is within the noise. | yes |
+| A window entry holds its part pointers inline | Not measured. `find_part` took 15 microseconds a viewer with 24 streams, and 1.4 with one. | yes |
+| The benchmark waits until the windows are full | Its first idle figure included the page faults of growing windows, and its second did not. | yes |
+
+**What stands in the way.** The rest of the difference is cache misses at the first use of each part: the lookup (20 microseconds a viewer), the copy into the arena (11), and `splice`'s reads of
+its bytes and page structures (26). With 24 streams and 25 viewers for each, a viewer cost 436 against 372, in single runs at different times. The target of 10% can only be checked on an idle machine.
+
+An idle stream's time is 22% signatures and hashes and 23% system calls for datagrams. Each replica sends its own inventories ten times a second. One inventory for all streams would need a wire extension, and was not built.
+
 ## After the loss of a site
 
 | change | catalog seed 7079, skips in four seeds | `site_loss` at a scale of 0.25, four seeds | 150 seeders, two seeds |
