@@ -202,6 +202,40 @@ The turn's own gain, at bc77d482 on an idle Zen 3 machine, in three alternating 
 
 That is 20% on clean links, and about 5%, within the noise, on the match's. Three quarters of the skips there had the reason `congestion`, although each link has at least 12 Mbit/s. They were not traced.
 
+## The limit against nginx
+
+Real processes on three cores of a loaded Zen 5 virtual machine, with the match's links. Two cores carry only 160 viewers and their links, so the six seeders' fixed costs are overstated,
+and equal runs differ by up to 40%. Packet counts, and shares within one profile, are the evidence. These are microseconds per viewer-second from one pair of runs, without timer interrupts,
+task switches and replication's system calls:
+
+| | WebSocket | nginx |
+| --- | --- | --- |
+| TCP: receiving, acknowledgements, timers, transmissions | 1,151 | 879 |
+| Moving the bytes: cipher, copies, `pread`, `tcp_sendmsg`, zeroing | 237 | 262 |
+| The process and its other system calls, with six replicas | 911 | 168 |
+| TCP packets received; of those, requests | 126; 11 | 99; 1 |
+
+**The roofline.** TCP costs 9 microseconds for each received packet in both systems, and is 67% of nginx's time. The receiver decides how many there are: about one for each millisecond in which data arrives
+out of order, and the stream occupies these links for 101 ms a second. A server with nginx's packet count, our data path and no protocol at all would carry 1,309 / 1,116 = **1.17 times** nginx's viewers. With our packet
+count, that limit is 0.94. With no cost for the bytes either, it is 1.14. So 1.2 needs fewer acknowledgements than nginx gets, and no change of the seeder's own code can reach it.
+
+I expected that asking as nginx's client does would bring its packet count. It did not:
+
+| the viewer | TCP packets received | result |
+| --- | --- | --- |
+| Unchanged | 121 to 127 | |
+| Requests a whole segment from one sender, with a send delay for each part | 153 and 162 | 4 requests instead of 11, and 6 skips of 1,469 for none |
+| Requests all that exists every 500 ms | 149 | It also takes up to 0.5 s from the reserve for outages. |
+| Stays with a sender until a job is 200 or 400 ms late | 114 and 120 | 11 skips of 3,349, for 0 of 1,668 |
+| Requests four parts at once if three stalls fit before the deadline | 129 against 122 | The model's requests fell from 8 to 3.8 a second. In simultaneous runs, the seeders' process time differed by 1%. |
+
+None was kept. A capture showed why concentration adds packets: Linux acknowledges every packet while its receive window grows, and the window grows with the largest amount that the connection has delivered in a round trip.
+Each of a viewer's 4 to 8 connections pays that, and nginx's client pays it once. After 50 s the counts were 116 and 75 for equal data, so a longer warm-up would favor nginx.
+
+Not built: a socket filter that drops some acknowledgements cannot tell the last of a burst, whose loss costs a timeout. This kernel has no TLS module. The gathering copy is 3% of the time, and `TCP_INFO` about 1%.
+Two bugs did waste bytes and segments: [copies of most jobs](bugs/websocket-copies-most-jobs.md) and [a false limit](bugs/retransmissions-pass-for-a-slow-link.md).
+The WebSocket path uses no locked memory, so root has no advantage in it; the runs were as root.
+
 ## The audit of switches
 
 `browser_switches` reported that Firefox missed 1.3 s, and eight `recovery` violations. Both were the checker's errors. It counted a viewer's 5 s

@@ -12,6 +12,6 @@ behind it. Only that, `player_stalled` and `write_failed` give the cause `device
 
 **What remains.** Skips over WebSocket can still be `congestion` on a fast link. On six links of the TCP model, the stricter condition changed no count: at 50 Mbit/s, 20% loss and 300 ms,
 5 of 24 skips had that reason before and after. The guess that a full window alone caused them was wrong. The measured rate is low too while the connections stall
-(`ReliableTransportTest.KnownIssueSkipReasonIsCongestionOnAFastLink`).
+(`ReliableTransportTest.SkipReasonIsNotCongestionOnAFastLink`, which passes since [a later fix](retransmissions-pass-for-a-slow-link.md)).
 
 **Tests.** `SessionLogTest.LinkOutageIsNotBlamedOnTheDevice`, `QualityMeterTest.LateSkipIsASuspensionOnlyAfterAPause`, `AudienceReportTest.DeviceIsTheCauseOnlyForAReasonOfTheDevice`, `ViewerFaultTest.AbandonedSegmentIsNotLate`.

@@ -12,10 +12,11 @@ namespace {
 // A job waits for this fraction of its time, unless the copy would then have fewer than this many mean job durations.
 constexpr double kMaxWaitFraction = 0.4;
 constexpr double kCopyDurationCount = 2.8;
-// However near its deadline, it waits for this fraction of the mean delay, and a margin.
-constexpr double kMinWaitDelayFraction = 0.4;
+// However near its deadline, it waits for this multiple of the mean delay, and a margin. Below 1, most jobs of a lossy
+// and distant link get a copy, which lengthens the delay of all.
+constexpr double kMinWaitDelayFactor = 1.2;
 constexpr Duration kMinWaitMargin = 100ms;
-constexpr double kMinQueuedWaitDelayFactor = 1.5;  // Replaces that fraction while the link's queue causes the delay.
+constexpr double kMinQueuedWaitDelayFactor = 1.5;  // Replaces that multiple while the link's queue causes the delay.
 constexpr int kLastCopyDurationCount = 3;          // With fewer mean job durations left, no further copy could follow.
 // Of the stream. If more is late, the connections are too slow, and copies would keep them so.
 constexpr Duration kMaxCopiedDuration = 500ms;
@@ -58,7 +59,7 @@ TimePoint compute_copy_time(const FetchState& state, const Path& path, const Pen
   const Duration time_left = job.deadline - start_time;
   const Duration max_wait = std::min(scale_duration(time_left - path.get_rtt(), kMaxWaitFraction),
                                      time_left - scale_duration(compute_job_duration(state), kCopyDurationCount));
-  const double min_wait_factor = is_queueing(state) ? kMinQueuedWaitDelayFactor : kMinWaitDelayFraction;
+  const double min_wait_factor = is_queueing(state) ? kMinQueuedWaitDelayFactor : kMinWaitDelayFactor;
   const Duration min_wait = scale_duration(state.delivery.get_mean_delay(), min_wait_factor) + kMinWaitMargin;
   // In a queue, a copy would only delay a connection that makes progress.
   const TimePoint copy_time = std::min(silence_time + state.delivery.get_max_stall(path.get_rtt()),

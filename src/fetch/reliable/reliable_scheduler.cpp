@@ -18,6 +18,7 @@ constexpr Duration kMaxSendDelay = 60ms;
 constexpr Duration kMinSendDelay = 2ms;  // A sender takes a small job without a send delay for a repair.
 constexpr int kWindowRangeCount = 8;     // On a limited link, so that no slow connection holds much of the window.
 constexpr int kMinRangeSize = 8;
+constexpr Duration kMaxHoldDuration = 500ms;  // After a segment's end; about two retransmission timeouts.
 // Of the stream's rate: what a link that is not the limit is presumed to carry, whatever it was asked for.
 constexpr double kMinUnlimitedRateFactor = 1.3;
 // Of the stream's rate: how fast a connection's silence lengthens its queue.
@@ -30,6 +31,13 @@ double estimate_queue_length(TimePoint now, const FetchState& state, const Path&
   int packet_count = 0;
   for (const PendingJob& job : path.get_jobs()) packet_count += std::popcount(job.packets & ~job.received);
   return packet_count + state.subscription.profile.get_rate() * kSilenceRateFraction * silence / kMaxIpPacketSize;
+}
+
+// Retransmissions also fill the window, and delay every long message as a queue does. But only a link that is the limit
+// leaves a part of `segment` unrequested after its ingest, or makes the viewer give up a segment.
+bool is_falling_behind(TimePoint now, const FetchState& state, const SegmentForecast& segment) {
+  return now > segment.end_time + kMaxHoldDuration ||
+         std::ranges::any_of(state.subscription.downloads, &Download::is_abandoned);
 }
 
 }  // namespace
@@ -129,14 +137,17 @@ TimePoint ReliableScheduler::request_ranges(TimePoint now, const SegmentForecast
         if (release_time > now + lead) return release_time - lead;
         const bool is_repeated =
             index < std::ssize(download.get_parts()) && (download.get_parts()[index].requested & packets) != 0;
-        is_window_full_ = !is_repeated && count_outstanding_packets(now, state_) >=
-                                              std::max(compute_window_size(now, state_), kMinRangeSize);
+        if (!is_repeated &&
+            count_outstanding_packets(now, state_) >= std::max(compute_window_size(now, state_), kMinRangeSize)) {
+          is_window_full_ = state_.window.is_link_limited() || is_falling_behind(now, state_, segment);
+          return now + kRetryInterval;
+        }
         const PendingJob job{.segment = download.get_segment(),
                              .part_index = static_cast<std::uint8_t>(index),
                              .packets = packets,
                              .send_time = std::clamp(release_time, now + kMinSendDelay, now + kMaxSendDelay),
                              .deadline = download.deadline};
-        if (is_window_full_ || assign_job(now, job, make_position_mask(index, segment.likely_count), senders) == 0)
+        if (assign_job(now, job, make_position_mask(index, segment.likely_count), senders) == 0)
           return now + kRetryInterval;
       }
     }

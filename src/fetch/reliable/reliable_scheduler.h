@@ -20,7 +20,7 @@ class ReliableScheduler {
 
   // Returns when to call again if no job ends before.
   TimePoint schedule_jobs(TimePoint now);
-  // Whether the latest pass ended at the window.
+  // Whether the latest pass ended at the window, other than for the short time that a retransmission explains.
   [[nodiscard]] bool is_window_full() const { return is_window_full_; }
 
  private:

@@ -83,6 +83,10 @@ TEST(ReliableTransportTest, PlaysNearlyAllSegmentsOnTheWorstLink) {
   EXPECT_GT(run_viewers({.loss_ratio = 0.1, .rtt = 300ms}).played_count, 0.95 * kViewerCount * kSegmentCount);
 }
 
+TEST(ReliableTransportTest, WorstLinkCopiesAMinorityOfTheJobs) {
+  EXPECT_LT(run_viewers({.loss_ratio = 0.1, .rtt = 300ms}).wire_ratio, 1.7);  // Without any copy, it is 1.2.
+}
+
 TEST(ReliableTransportTest, CopiesDoNotFillALinkWithLittleToSpare) {
   const Totals totals = run_viewers({.loss_ratio = 0.01, .rtt = 60ms, .downlink_rate = DataRate::from_mbps(6)});
   EXPECT_GE(totals.played_count, kViewerCount * kSegmentCount - 1);
@@ -95,10 +99,12 @@ TEST(ReliableTransportTest, SlowLinkCarriesWholeSegments) {
   EXPECT_GT(totals.congestion_count, 0.9 * totals.skipped_count);
 }
 
-// Expected failure: the delivered rate cannot tell a slow link from stalled connections.
-TEST(ReliableTransportTest, KnownIssueSkipReasonIsCongestionOnAFastLink) {
-  const Totals totals = run_viewers({0.2, 300ms, DataRate::from_mbps(50)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(totals.congestion_count, 0), "congestion_count");
+TEST(ReliableTransportTest, SkipReasonIsNotCongestionOnAFastLink) {
+  EXPECT_EQ(run_viewers({0.2, 300ms, DataRate::from_mbps(50)}).congestion_count, 0);
+}
+
+TEST(ReliableTransportTest, RetransmissionsOfANearLinkDoNotPassForAQueue) {
+  EXPECT_GT(measure_played_ratio({.loss_ratio = 0.1, .rtt = 100ms}), 0.99);
 }
 
 TEST(ReliableTransportTest, SlowLinkCarriesNoSegmentWithoutItsKeyframe) {
@@ -111,10 +117,8 @@ TEST(ReliableTransportTest, LossyLinkWithLittleToSpareCarriesTheStream) {
   EXPECT_GT(measure_played_ratio({0.03, 150ms, DataRate::from_mbps(5)}), 0.95);
 }
 
-// Expected failure: the copies that the worst link needs fill a link of twice the stream's rate.
-TEST(ReliableTransportTest, KnownIssueCopiesFillANarrowWorstLink) {
-  const double played_ratio = measure_played_ratio({0.1, 300ms, DataRate::from_mbps(8)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(played_ratio, 0.95), "played_ratio");
+TEST(ReliableTransportTest, CopiesDoNotFillANarrowWorstLink) {
+  EXPECT_GT(measure_played_ratio({0.1, 300ms, DataRate::from_mbps(8)}), 0.95);
 }
 
 // Expected failure: the first window is many seconds of this link, which carries 70%, and TCP cannot take it back.
