@@ -15,6 +15,7 @@ their own backlog, and viewers add a reported backlog to the wait. That error wa
 | **1.2** | **1.41 to 1.42** | 10 of 776, 12 of 1,674, 19 of 1,675 | 1.52 | 2 |
 | 1.2, and never two copies | | | 1.35 | 3, and 4 at 20 Mbit/s |
 
-The skips are 1.0% before and after, so a third of the seeders' bytes for such a viewer bought nothing that these runs can show.
+The skips are 1.0% before and after, so a third of the seeders' bytes for such a viewer bought nothing that these runs can show. At 8 Mbit/s on the kernel's TCP, where the copies filled the link,
+one run each skipped 188 of 398 before and 17 after.
 
 **Tests.** `ReliableTransportTest.WorstLinkCopiesAMinorityOfTheJobs`, and `CopiesDoNotFillANarrowWorstLink`, which was an expected failure.
