@@ -101,6 +101,22 @@ In the simulator, 1.65 of the requests are urgent repairs. Half of those keep th
 | Two or four viewer processes, for a larger share of a saturated machine | On 20 machines, one run each: 1,578 skips with one, 973 with two and 6,599 with four, at 1.30, 1.33 and 1.41 busy cores. Stolen time rose from 0.17 to 0.37 cores meanwhile. | Dropped. |
 | Touch the workers' heaps before the start | A new huge page stops a process for 9 ms on these machines, and the viewers' process takes six at the takeover. Still, the same machines skipped 2,396 and 2,904 with it, and 1,464 and 1,919 without. | Dropped. |
 
+## Test day with these settings
+
+The runs of each block alternated on one set of machines. "Prototypes" is a trial merge of the unfinished backoff of a starved viewer, message budget and takeover changes, and no commit has that tree.
+
+| machines | version | viewers each | skipped | `recovery` violations | busy cores | limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 of 2 cores | With the prefetch | 200 | 484 and 70, of about 187,000 | 18, 3 | 1.21, 1.19 | |
+| | An early backoff, without the prefetch | 200 | 10 and 95 | 0, 8 | 1.20, 1.21 | |
+| 40 of 2 cores | With the prefetch | 200 | 7,646, 6,846 and 6,844, of about 395,000 | 181, 149, 143 | 1.33, 1.30, 1.30 | |
+| | Prototypes | 200 | 1,871, 3,948 and 3,102 | 55, 97, 91 | 1.32, 1.31, 1.30 | 0.77 |
+| | Prototypes, afterwards | 150 | 55 and 213, of about 297,000 | 0, 6 | 1.10, 1.13 | |
+| **32, with 3 cores for viewers** | **a47972ba**, which has the backoff | 200 | **0, 1 and 0, of about 312,000** | **none** | 1.42, 1.46, 1.44 | 0.84 |
+
+There was no other violation. At most one machine of a run lacked 0.8 cores in some second, and the others had most of the skips. **0.8 available cores are too few on this network**: the limit alone is 0.77, and a machine needs 1.3 before the takeover.
+Machines of 2 cores stop at about 1.45 busy cores, because their stolen time rises with their load. Most skips follow the takeover, whose backlog such a machine cannot drain. All runs together used 53 core-hours.
+
 ## What stands in the way of 1.2 times the limit
 
 The first run on 20 machines, in cores of one machine from 20 to 60 s, and the bare load on the same machines:
