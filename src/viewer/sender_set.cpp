@@ -102,9 +102,11 @@ Shortage SenderSet::get_shortage(TimePoint now) const {
 }
 
 bool SenderSet::can_add_sender(TimePoint now, const Candidate& candidate, Shortage shortage) const {
-  return candidate.offer.is_valid(now) && candidate.offer.clock.epoch >= get_state().subscription.newest_epoch &&
-         candidate.is_eligible(now, shortage) && fetcher_.find_path(candidate.get_endpoint()) == nullptr &&
-         !fetcher_.is_alias_of_sender(candidate.offer);
+  // An offer from before a takeover says nothing about the new epoch. A site often fails together with the publisher.
+  const bool may_have_epoch = candidate.offer.clock.epoch >= get_state().subscription.newest_epoch ||
+                              (shortage != Shortage::kNone && candidate.offer.hello_time < fetcher_.get_epoch_time());
+  return candidate.offer.is_valid(now) && may_have_epoch && candidate.is_eligible(now, shortage) &&
+         fetcher_.find_path(candidate.get_endpoint()) == nullptr && !fetcher_.is_alias_of_sender(candidate.offer);
 }
 
 Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ranking) {
@@ -112,6 +114,7 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
   // Seeders often fail together, so an offer from before a sender fell silent may be that of a dead one.
   const TimePoint failure_time = find_failure_time(now);
   const bool is_pool_full = lacks_grants() || lacks_headroom();
+  update_silent_site(now);
   // They are also cut off together, and only a segment that a lagging sender lacked shows that a candidate is not.
   for (const auto& path : get_state().paths) {
     const Edge& edge = path->get_status().edge;
@@ -119,19 +122,37 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
   }
   lacked_segment_ = std::min(lacked_segment_, get_state().subscription.newest_segment);
   Candidate* best_candidate = nullptr;
-  std::tuple<bool, bool, bool, double> best_score;
+  std::tuple<bool, bool, bool, bool, double> best_score;
   for (Candidate& candidate : pool_.get_candidates()) {
     if (candidate.offer.available_rate < kTokenRate || !can_add_sender(now, candidate, shortage)) continue;
     const bool is_stale = (shortage == Shortage::kRate && candidate.offer.hello_time < failure_time) ||
                           (is_pool_full && !has_fresh_offer(now, candidate));
-    const std::tuple score{candidate.offer.published_segment < lacked_segment_, is_stale, now < candidate.avoided_until,
-                           ranking.compute_score(candidate)};
+    const bool may_be_dead = candidate.record.site == silent_site_ && candidate.offer.hello_time < site_silence_time_;
+    const std::tuple score{may_be_dead, candidate.offer.published_segment < lacked_segment_, is_stale,
+                           now < candidate.avoided_until, ranking.compute_score(candidate)};
     if (best_candidate == nullptr || score < best_score) {
       best_candidate = &candidate;
       best_score = score;
     }
   }
   return best_candidate;
+}
+
+void SenderSet::update_silent_site(TimePoint now) {
+  const auto find_site = [&](const auto& path) {
+    const Candidate* candidate = pool_.find_candidate(path->get_endpoint());
+    return candidate != nullptr ? candidate->record.site : kDefaultSite;
+  };
+  for (const auto& path : get_state().paths) {
+    if (now - path->get_unanswered_time() <= path->get_rtt() + kPollTimeout) continue;
+    const SiteId site = find_site(path);
+    const auto is_answering = [&](const auto& other) {
+      return other->get_unanswered_time() == kNever && find_site(other) == site;
+    };
+    if (site == kDefaultSite || std::ranges::any_of(get_state().paths, is_answering)) continue;
+    silent_site_ = site;
+    site_silence_time_ = path->get_unanswered_time();
+  }
 }
 
 bool SenderSet::is_corruption_widespread(TimePoint now) const {
@@ -161,6 +182,7 @@ void SenderSet::avoid_seeder(TimePoint now, const Path& path, Duration duration)
 }
 
 void SenderSet::remove_sender(TimePoint now, const Path& path) {
+  update_silent_site(now);
   const Endpoint endpoint = path.get_endpoint();
   if (!path.is_retiring()) output_.emit_event(SenderEvent{endpoint, false});
   // It may have answered a probe before it became a sender, or a Hello of its path since.

@@ -57,6 +57,8 @@ class SenderSet {
   void avoid_seeder(TimePoint now, const Path& path, Duration duration);
 
  private:
+  // Notes a site in which no sender answers. Its earlier offers then rank last, also after those senders have left.
+  void update_silent_site(TimePoint now);
   // Whether so many seeders corrupt packets that leaving each at once would leave the viewer without senders.
   [[nodiscard]] bool is_corruption_widespread(TimePoint now) const;
 
@@ -65,6 +67,8 @@ class SenderSet {
   NodeOutput& output_;
   ContactMonitor contact_;
   SegmentNumber lacked_segment_ = 0;
+  SiteId silent_site_ = kDefaultSite;  // The latest whose senders all fell silent.
+  TimePoint site_silence_time_ = kDistantPast;
   std::array<TimePoint, 2> corruption_times_{kDistantPast, kDistantPast};  // When the last two corrupt senders left.
 };
 

@@ -17,15 +17,23 @@ class SiteMonitor {
   TimePoint check_sites(TimePoint now, ViewerFetcher& fetcher);
 
  private:
-  // Once per interruption of the media, polls the senders and probes one seeder of another site.
-  TimePoint probe_other_site(TimePoint now, ViewerFetcher& fetcher);
-  // When `site` counts as lost unless it answers, or kNever.
-  [[nodiscard]] TimePoint compute_loss_time(SiteId site) const;
+  struct SiteSilence {
+    TimePoint poll_time = kDistantPast;          // When the last of the site's senders was polled.
+    TimePoint timeout = kDistantPast;            // Of their answers.
+    TimePoint other_answer_time = kDistantPast;  // When the latest message left that another site has answered.
+  };
+
+  // Calls compare_sites once per interruption of the media. Returns when to call it again.
+  TimePoint check_interruption(TimePoint now, ViewerFetcher& fetcher);
+  // Polls the senders, and probes one seeder of another site than that of most senders.
+  void compare_sites(TimePoint now, ViewerFetcher& fetcher);
+  // Empty unless all senders of `site` owe an answer, and nothing else explains that.
+  [[nodiscard]] std::optional<SiteSilence> measure_silence(SiteId site) const;
   void remove_site(TimePoint now, SiteId site);
   [[nodiscard]] std::optional<SiteId> find_site(const Path& path) const;
 
   SenderSet& senders_;
-  TimePoint probe_time_ = kDistantPast;
+  TimePoint comparison_time_ = kDistantPast;
   TimePoint probed_packet_time_ = kDistantPast;  // Of the last packet before the latest probe.
 };
 

@@ -86,6 +86,19 @@ TEST_F(SenderSetTest, StarvedViewerPrefersAnOfferFromAfterTheFailure) {
   EXPECT_EQ(find_best_candidate(kStartTime + 2s), &fresh_candidate);
 }
 
+TEST_F(SenderSetTest, EarlierOffersOfASilentSiteRankLastAfterItsSendersHaveLeft) {
+  const Path& path = add_sender(kStartTime + 1s, 1);
+  const Candidate& local_candidate = receive_offer(kStartTime, 2);
+  Candidate& remote_candidate = receive_offer(kStartTime, 3);
+  remote_candidate.offer.load.utilization = 0.8;
+  for (Candidate& candidate : senders.get_pool().get_candidates())
+    candidate.record.site = &candidate == &remote_candidate ? 2 : 1;
+  fetcher.process_timeouts(kStartTime + 1s);
+  EXPECT_EQ(find_best_candidate(kStartTime + 1s), &local_candidate);
+  senders.remove_sender(kStartTime + 2s, path);
+  EXPECT_EQ(find_best_candidate(kStartTime + 2s), &remote_candidate);
+}
+
 TEST_F(SenderSetTest, UnansweredSenderIsDeadOnlyOnceOthersAreHeardForLongEnough) {
   const Path& path = add_sender(kStartTime, 1);
   fetcher.process_timeouts(kStartTime);
