@@ -89,7 +89,10 @@ void BacklogCutoff::update_cutoff(TimePoint now, const FetchState& state, TimePo
       state.subscription.downloads.empty() ? 0ms : compute_extra_delay(state.subscription.downloads.front());
   const double delay_ratio = 1 + to_seconds(extra_delay) / to_seconds(kReferenceLiveDelay);
   // A second fault before the first has drained gets its own cutoff and timeout.
-  const auto is_silent = [&](const auto& path) { return path->get_silence(now) > kMinFaultSilence; };
+  // A viewer that has dropped its backlog hears nothing until its next jobs have crossed the senders' queues.
+  const Duration max_silence =
+      std::max<Duration>(drop_end_time_ >= cutoff_time_ ? state.pool_delay : 0ms, kMinFaultSilence);
+  const auto is_silent = [&](const auto& path) { return path->get_silence(now) > max_silence; };
   if (has_backlog_ && last_packet_time > cutoff_time_ + kMinFaultDuration / 4 &&
       std::ranges::all_of(state.paths, is_silent)) {
     // A packet of a canceled job does not end a path's silence, so the last packet may be from after the fault.
