@@ -22,6 +22,11 @@ bool precedes_queue(const PendingJob& job) {
   return job.may_arrive_late && std::popcount(job.packets) <= kMaxRepairPacketCount;
 }
 
+bool is_small_and_urgent(const Path& path, const PendingJob& job) {
+  return std::popcount(job.packets) <= kMaxRepairPacketCount && path.get_backlog() > kMinBacklog &&
+         predict_queue_delay(path, job, job.send_time) == 0ms;
+}
+
 TimePoint compute_repetition_time(const FetchState& state, const Path& path) {
   // Polls repeat the jobs of a sender that owes an answer.
   if (state.pool_delay == 0ms || !path.has_connection() || path.get_unanswered_time() != kNever) return kNever;

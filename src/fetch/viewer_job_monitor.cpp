@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "fetch/outage_detector.h"
 #include "fetch/pool_delay.h"
 #include "fetch/request_repetition.h"
 
@@ -55,7 +56,13 @@ TimePoint ViewerJobMonitor::probe_link_queue(TimePoint now, Paths& paths) const 
 TimePoint ViewerJobMonitor::compute_min_timeout(const Path& path, const PendingJob& job,
                                                 TimePoint expected_time) const {
   const FetchState& state = get_state();
-  if (state.pool_delay > 0ms && precedes_queue(job)) return expected_time + kRepairQueueTimeout;
+  if (state.pool_delay > 0ms && (precedes_queue(job) || is_small_and_urgent(path, job)))
+    return expected_time + kRepairQueueTimeout;
+  // The viewer has since given up most of its grant, and a saturated sender serves nothing beyond that.
+  if (state.pool_delay > 0ms && state.policy.grants && path.is_saturated() &&
+      path.get_grant().get_desired_rate() * (job.deadline - job.send_time) <
+          kMaxIpPacketSize * std::popcount(job.packets))
+    return kDistantPast;
   TimePoint timeout = kDistantPast;
   // A job counts as queued until a Status shows that its request was lost.
   if (job.is_acknowledged || path.get_last_receive_time() < job.send_time + path.get_rtt()) {
@@ -82,7 +89,9 @@ TimePoint ViewerJobMonitor::compute_min_timeout(const Path& path, const PendingJ
         job.is_acknowledged ? std::max(expected_time, path.get_last_receive_time()) : expected_time;
     timeout = std::max(timeout, std::min(wait_start_time + state.pool_delay, latest_time));
     const auto is_heard = [&](const auto& other) { return other->get_last_receive_time() > expected_time; };
-    if (std::ranges::none_of(state.paths, is_heard)) timeout = std::max(timeout, expected_time + kPoolStallTimeout);
+    if (std::ranges::none_of(state.paths, is_heard)) return std::max(timeout, expected_time + kPoolStallTimeout);
+    // A backlog does not delay a new connection's first Status. Its offer may be from before the seeder failed.
+    if (!path.is_open() && !path.get_grant().was_granted()) timeout = std::min(timeout, expected_time + kPollTimeout);
   }
   return timeout;
 }
