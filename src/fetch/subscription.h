@@ -30,6 +30,7 @@ struct Subscription {
   double request_ratio = 1;  // Packets requested per packet needed, over the latest complete segments.
   TimePoint latest_start_time = kDistantPast;
   bool has_played = false;
+  bool follows_playback = false;  // The viewer has switched from a stream that it played, and keeps its grants.
   bool has_skipped_last = false;  // The last segment that was removed was incomplete.
 };
 

@@ -75,7 +75,9 @@ void ViewerFetcher::switch_stream(TimePoint now, const Credential& credential, c
                    {.is_playing = is_playing_, .report = make_client_report(*path, state_.senders, report)});
   }
   quality_meter_.restart_session(now);
+  const bool has_played = state_.subscription.has_played || state_.subscription.follows_playback;
   replace_subscription(now, credential, verifier);
+  state_.subscription.follows_playback = has_played;
   edge_verifier_ = {};
   epoch_gate_.reset_state();
   epoch_time_ = kDistantPast;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "fetch/schedule/segment_selection.h"
+#include "fetch/switch_backlog.h"
 #include "viewer/rate_shares.h"
 
 namespace braidcast {
@@ -27,6 +28,17 @@ bool has_insufficient_grants(const FetchState& state) {
     total_rate += path->get_grant().get_committed_rate();
   }
   return state.policy.grants && total_rate < state.subscription.profile.get_rate() * kMinAdmissionGrantRatio;
+}
+
+// Whether a viewer that has switched streams in a busy pool still lacks a segment before the newest published one.
+// That segment has too little time left for a failover.
+bool is_behind_after_switch(TimePoint now, const FetchState& state, SegmentNumber published_segment) {
+  const auto is_cpu_limited = [](const auto& path) { return path->get_status().load.is_cpu_limited; };
+  const auto is_lacking = [&](const Download& download) {
+    return download.get_segment() < published_segment && now < download.deadline && !download.has_all_parts();
+  };
+  return state.subscription.follows_playback && std::ranges::any_of(state.paths, is_cpu_limited) &&
+         std::ranges::any_of(state.subscription.downloads, is_lacking);
 }
 
 // The time since the publication of the newest commit of `welcome`, or 0 if that is unknown.
@@ -143,7 +155,8 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
     if (segment > *keyframe_segment_) return published_.segment;
     return segment + (*keyframe_segment_ - segment) % keyframe_period_;
   };
-  if (round_count > 0 && !has_small_senders(state) && std::ranges::none_of(state.senders, &Path::is_near_capacity)) {
+  if (round_count > 0 && !has_small_senders(state) &&
+      (std::ranges::none_of(state.senders, &Path::is_near_capacity) || can_start_on_cpu_backlog(state))) {
     selection_time_ = now;
     if (!origin) fetcher_.set_latest_start_time(now + kMaxStartDelayBeforeOmission);
     // The fetcher leaves out those that it cannot complete.
@@ -172,7 +185,8 @@ bool StartSelector::is_premature(TimePoint now) const {
     return download.is_abandoned && now < download.deadline && !download.has_all_parts();
   };
   return (state.can_defer_start(now) && std::ranges::any_of(state.subscription.downloads, is_omitted)) ||
-         (now < selection_time_ + kMaxStartDelay && !can_start_playing(now, state));
+         (now < selection_time_ + kMaxStartDelay &&
+          (!can_start_playing(now, state) || is_behind_after_switch(now, state, published_.segment)));
 }
 
 }  // namespace braidcast

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/assert.h"
+#include "fetch/switch_backlog.h"
 
 namespace braidcast {
 namespace {
@@ -59,7 +60,7 @@ DataRate compute_sustainable_rate(const Path& path) {
 }
 
 DataRate compute_max_path_rate(const FetchState& state, const Path& path) {
-  const double factor = state.pool_delay > 0ms && state.subscription.has_played &&
+  const double factor = state.pool_delay > 0ms && (state.subscription.has_played || can_start_on_cpu_backlog(state)) &&
                                 (path.get_backlog() < kMaxCpuBacklog || state.link.get_loss() < kNegligibleLoss)
                             ? kCpuBacklogFactor
                             : 1;

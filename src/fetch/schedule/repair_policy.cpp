@@ -6,6 +6,8 @@
 #include <cmath>
 #include <span>
 
+#include "fetch/switch_backlog.h"
+
 namespace braidcast {
 namespace {
 
@@ -177,8 +179,19 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
   // segment.
   if (state.link.is_buffering())
     batch.max_copy_count = std::min(batch.max_copy_count, std::max(2 * kNegligiblePacketCount / batch.packet_count, 1));
+  // The player waits for this segment, so its deadline is no measure of the time that is left.
+  if (can_start_on_cpu_backlog(state) && download.has_end()) {
+    batch.due_time = now;
+    batch.round_count = std::min(batch.round_count, 2);
+    batch.max_copy_count = std::min(batch.max_copy_count, kCpuBacklogCopyCount);
+    return batch;
+  }
   const bool is_required = state.subscription.backlog_cutoff.is_required(download);
-  batch.max_copy_count = std::min(batch.max_copy_count, compute_cpu_copy_limit(state, batch.round_count, is_required));
+  // A few packets in the last round cost a busy pool less than the segment that it has already sent.
+  const int negligible_copy_count = batch.round_count <= 1 ? kMaxRepairPacketCount / batch.packet_count : 0;
+  batch.max_copy_count =
+      std::min(batch.max_copy_count,
+               std::max(compute_cpu_copy_limit(state, batch.round_count, is_required), negligible_copy_count));
   batch.due_time =
       std::min(final_time, compute_due_time(state, download, std::min(download.loss_time, now), final_time));
   if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > kTimerMargin / 2 &&

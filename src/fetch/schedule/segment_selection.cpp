@@ -7,6 +7,7 @@
 #include "fetch/estimate/sender_rates.h"
 #include "fetch/schedule/link_rate_selection.h"
 #include "fetch/schedule/repair_policy.h"
+#include "fetch/switch_backlog.h"
 
 namespace braidcast {
 namespace {
@@ -92,7 +93,7 @@ class FeasibilityTest {
     const int missing_count = forecast.count_missing_packets();
     const TimePoint end_time =
         start_time_ + compute_duration(missing_count + count_unsent_packets(now_, state_, *forecast.download));
-    if (!leaves_repair_time(forecast, missing_count, end_time) ||
+    if (lacks_keyframe(*forecast.download) || !leaves_repair_time(forecast, missing_count, end_time) ||
         state_.subscription.backlog_cutoff.is_dropped(state_, *forecast.download) ||
         (!has_started_ && is_backlog(forecast, missing_count) && !can_catch_up(state_, later, end_time, rate_))) {
       omitted_segment_ = forecast.download->get_segment();
@@ -107,6 +108,12 @@ class FeasibilityTest {
 
  private:
   [[nodiscard]] Duration compute_duration(int packet_count) const { return kMaxIpPacketSize * packet_count / rate_; }
+
+  // A new viewer could not play it, and its download would take the CPU time that the next keyframe needs.
+  [[nodiscard]] bool lacks_keyframe(const Download& download) const {
+    return !state_.subscription.has_played && state_.pool_delay > 0ms && omitted_segment_ != UINT64_MAX &&
+           download.get_segment() == omitted_segment_ + 1 && state_.subscription.needs_predecessor(download);
+  }
 
   [[nodiscard]] bool is_negligible(const SegmentForecast& forecast, int missing_count) const {
     return compute_duration(missing_count) <= kNegligibleDuration &&
@@ -125,6 +132,7 @@ class FeasibilityTest {
   [[nodiscard]] Duration compute_reserve(const Download& download) const {
     // Senders serve the jobs near their deadlines first, so a late segment arrives faster than `rate_` predicts.
     if (state_.subscription.backlog_cutoff.is_required(download)) return 0ms;
+    if (can_start_on_cpu_backlog(state_)) return std::max(reserve_, kFullPoolReserve);
     // Seeders that lack CPU time take many seconds to drain one second of backlog, so viewers start without one.
     if (state_.pool_delay > 0ms && (!has_started_ || download.get_segment() == omitted_segment_ + 1))
       return kCpuShortageReserve;

@@ -1,6 +1,8 @@
 // A site fails with the publisher, and its browsers must move to seeders for which each session costs a handshake.
 #include <fmt/core.h>
 
+#include <set>
+
 #include "sim/support/simulation_fixture.h"
 
 namespace braidcast {
@@ -89,6 +91,44 @@ TEST(SiteLossTest, SwitchFetchesNoPrerollFromSendersThatAreShortOfCpuTime) {
   EXPECT_TRUE(check_report(report));
   EXPECT_EQ(report.diagnostics.at("first_keyframe_ms/home/switch/p50"),
             report.diagnostics.at("first_played_segment_ms/home/switch/p50"));
+}
+
+TEST(SiteLossTest, SwitchInABusyPoolStartsAtAPublishedKeyframe) {
+  const Report report =
+      simulate_switch_in_busy_pool(R"({at_s = 14, action = "switch", stream = "match2", spread_s = 4})").report;
+  EXPECT_EQ(report.total.skipped_segments, 0);
+  EXPECT_LT(report.diagnostics.at("switch_to_first_segment_ms/p99"), 1200);
+}
+
+// Each browser has a fourth sender in the other site, and the takeover outdates the offers of its spares.
+TEST(SiteLossTest, BrowsersWithARemoteSenderLeaveTheSiteDuringATakeover) {
+  const SimulationResult result = simulate_scenario(R"(duration_s = 19
+      stream = {keyframe_interval_s = 2}
+      sites = {rtt_ms = 40}
+      publisher = {standby = true, site = "east", standby_site = "west"}
+      seeders = [{name = "east_edge", site = "east", count = 3, upload_cap_mbps = 400, cpu_cores = 0.03},
+                 {name = "west_edge", site = "west", count = 8, upload_cap_mbps = 400, cpu_cores = 0.1}]
+      faults = [{at_s = 14.4, action = "kill", target = "east"}]
+      [[viewers]]
+      name = "home"
+      site = "east"
+      count = 100
+      join_s = [0, 4]
+      transport = "webtransport"
+      loss_percent = 10
+      rtt_ms = 60)");
+  EXPECT_TRUE(check_report(result.report));
+  int recovered_count = 0;
+  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer) {
+    std::set<NodeIndex> senders;
+    for (const auto& [time, event] : result.find_events<SenderEvent>(viewer)) {
+      if (time > 16s) break;
+      senders.erase(find_simulated_node(event.sender));
+      if (event.is_added) senders.insert(find_simulated_node(event.sender));
+    }
+    recovered_count += senders.size() >= 3 && *senders.begin() >= result.world.get_seeders().begin + 3;
+  }
+  EXPECT_GE(recovered_count, 95);
 }
 
 // The loss of a site would remove all four.

@@ -37,6 +37,20 @@ TEST_F(StartSelectorTest, FindsTheEndInTheHistoryOfTheNextStream) {
   EXPECT_EQ(make_selector(make_commit(9), 10'010ms, next).find_missed_end(), std::nullopt);
 }
 
+TEST_F(StartSelectorTest, SwitchInABusyPoolWaitsForAllButTheNewestPublishedSegment) {
+  StartSelector selector = make_selector(make_commit(5), 6s, make_commit(6));
+  now = kStartTime + 7s;
+  FetchState& state = const_cast<FetchState&>(fetcher.get_state());
+  const_cast<Status&>(state.paths.front()->get_status()).load.is_cpu_limited = true;
+  fetcher.report_segment(true);
+  ASSERT_TRUE(selector.select_first_segment(now, make_commit(6).descriptor));
+  state.subscription.downloads.clear();
+  fetcher.schedule_segment(now, kOldEpoch + 5, kStartTime + 9s, kStartTime + 5s);
+  EXPECT_FALSE(selector.is_premature(now));
+  state.subscription.follows_playback = true;
+  EXPECT_TRUE(selector.is_premature(now));
+}
+
 // The viewer joins at 7 s, in a pause that lasts until 10 s. Further pauses end every 10 s.
 TEST_F(StartSelectorTest, ViewerThatWaitedInAPauseAccountsForTheMediaBetweenLaterPauses) {
   const Commit initial = make_commit(2);
