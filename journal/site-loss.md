@@ -97,3 +97,67 @@ The match day with 20,000 viewers, 160 seeders and six streams, all joins within
 
 The estimate's change ends most skips of a join surge, and may cost some after a failure: two seeds cannot tell. No test checks the measurement on real processes;
 in one run, a new seeder counted 8.0 ms for its first seven WebTransport sessions.
+
+## A switch of streams during the loss
+
+`bench/large_pool_86_percent.toml` skipped 63 to 1,812 segments on a seed, most of them before a switching viewer's first one. The takeover's pause forces 0.6 s of backlog, which takes 4.3 s to drain and fits the live delay. No handshake is forced.
+
+### Preroll and sessions
+
+These four changes were developed on 3,200 viewers, seeds 2 and 3. The handshakes are those of the 3 s after the failure, when the joins' sessions have expired.
+
+| change alone | skips after recent joins | skips with expired sessions | handshakes |
+| --- | --- | --- | --- |
+| none | 25, 29 | 20, 44 | 3,536, 3,449 |
+| No preroll from senders that are short of CPU time | 2, 3 | 17, **119** | 3,811, 5,077 |
+| A suspended connection is no sign of a restart, so a switch hides no failure | 12, 19 | 9, 24 | 3,748, 3,753 |
+| No new session in a failover, unless the viewer lacks rate | 7, 27 | 7, 41 | 1,205, 1,061 |
+| Three spares in other sites | 10, 38 | 11, 40 | 1,940, 1,797 |
+| all four | 0, 0 | 0, 0 | 489, 407 |
+
+With sites, a browser now keeps eight sessions instead of six, and the handshakes without a failure rose by 18%. A spare has no connection, so it takes nothing of its token's share, and a full seeder evicts it.
+The large pool still skipped 0 and 3 segments on seeds 1 and 2, and a switch took 3.6 s at the 99th percentile.
+
+### The remaining skips
+
+They were too rare to compare builds by: about one in 100,000 segments. I traced the senders, downloads and jobs of each viewer that skipped, in that pool and in one of 1,800 viewers and 24 seeders. I had expected plain bad luck in the last repair round.
+Each trace showed a fault instead. The evidence for each fix is its trace and its test, and not a count.
+
+| trace | cause | fix |
+| --- | --- | --- |
+| One sender for 0.9 s after the site was removed | The takeover had made all spares' offers void, and probes pause while an epoch spreads. | In a shortage, an offer from before the takeover counts. |
+| Three dead senders for 2.6 s | With a fourth sender elsewhere, `SiteMonitor` sent no probe, set no timer and had one attempt. | It always probes, and repeats the comparison after a late answer. |
+| Dead senders were replaced by dead spares | The failure's time left with the senders. The first fix made this more frequent. | Earlier offers of a silent site rank last. |
+| 116 packets waited 1.6 s at such a spare | The timeout presumed a backlog. | A new connection without any Status gets 250 ms once another sender is heard. |
+| A lost repair of one packet waited 1 s | On a narrow link it did not count as a repair, although its deadline put it first in the queue. | A small job's timeout follows its predicted wait. |
+| 124 packets waited behind a grant of 50 kbit/s | The viewer had judged that sender lossy, and left its jobs there. | Jobs beyond the desired rate move. |
+| A last repair had three copies | The limit for long backlogs. | It may always have 8 packets in all. 16 was no better. |
+| Two live senders were removed as a lost site | Their polls were lost or queued. | The timeout is 250 ms longer with two senders, or beside a saturated one. |
+| A switch 0.5 s before the failure | It began to play with 1 s left for the next segment. | It first completes all but the newest published segment. |
+
+The last repairs' extra load also exposed [a fault of the backlog's cutoff](bugs/dropped-backlog-taken-for-a-fault.md).
+
+### The time of a switch
+
+Above 60% CPU load, a switching viewer was treated as a member of a joining crowd: it wanted 1.6 s of reserve, and so usually waited for the next keyframe. But it has its grants, and seeders in a backlog serve the oldest media first.
+It now starts at the published keyframe, at the rate of a playing viewer. These are the median and the 99th percentile in ms.
+
+| build | 1,800 viewers, seed 1 | large pool, seed 3 |
+| --- | --- | --- |
+| The four changes above | 1,517, 3,236 | |
+| and no download of a segment whose keyframe is omitted | 1,514, 3,161 | |
+| That, and only repairs without a wait | 1,164, 3,070 | |
+| That, and only the start at the published keyframe | 925, 2,466 | 1,087, 2,783, with 3 skips |
+| and the wait for all but the newest segment | | 1,119, 3,043 |
+| and repairs without a wait (kept) | | 896, 2,399 |
+
+A smaller reserve than 800 ms gave 790 and 2,132 ms, and a skip on one of five seeds. No preroll during a takeover gained nothing that I could measure, and is not kept.
+
+The start on a backlog needs spare capacity. In these runs 80% of 1,800 viewers switch within 1 s, shortly after their joins have saturated the pool. The skips include those of the joins.
+
+| steady CPU load | 0.4.0's rules | the four changes | start on a backlog at any load | only below 85% (kept) |
+| --- | --- | --- | --- | --- |
+| 72% | 870 | 149 | | 18 |
+| 87% | 4,538 | 2,639 | 5,234 | 2,436 |
+
+Such a crowd in a nearly full pool still skips, and 271 of its viewers had not started at the end. That was not traced.
