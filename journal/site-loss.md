@@ -131,11 +131,11 @@ Each trace showed a fault instead. The evidence for each fix is its trace and it
 | 116 packets waited 1.6 s at such a spare | The timeout presumed a backlog. | A new connection without any Status gets 250 ms once another sender is heard. |
 | A lost repair of one packet waited 1 s | On a narrow link it did not count as a repair, although its deadline put it first in the queue. | A small job's timeout follows its predicted wait. |
 | 124 packets waited behind a grant of 50 kbit/s | The viewer had judged that sender lossy, and left its jobs there. | Jobs beyond the desired rate move. |
-| A last repair had three copies | The limit for long backlogs. | It may always have 8 packets in all. 16 was no better. |
 | Two live senders were removed as a lost site | Their polls were lost or queued. | The timeout is 250 ms longer with two senders, or beside a saturated one. |
 | A switch 0.5 s before the failure | It began to play with 1 s left for the next segment. | It first completes all but the newest published segment. |
 
-The last repairs' extra load also exposed [a fault of the backlog's cutoff](bugs/dropped-backlog-taken-for-a-fault.md).
+More copies in the last round of a long backlog are **not kept**. With 8 packets in all, instead of three copies, two tests of stalled pools broke `recovery` more often.
+Their load exposed [a fault of the backlog's cutoff](bugs/dropped-backlog-taken-for-a-fault.md).
 
 ### The time of a switch
 
@@ -151,7 +151,7 @@ It now starts at the published keyframe, at the rate of a playing viewer. These 
 | and the wait for all but the newest segment | | 1,119, 3,043 |
 | and repairs without a wait (kept) | | 896, 2,399 |
 
-A smaller reserve than 800 ms gave 790 and 2,132 ms, and a skip on one of five seeds. No preroll during a takeover gained nothing that I could measure, and is not kept.
+With a reserve below 800 ms, a switching viewer skipped on one of five seeds. These builds also had the further copies. No preroll during a takeover gained nothing that I could measure, and is not kept.
 
 The start on a backlog needs spare capacity. In these runs 80% of 1,800 viewers switch within 1 s, shortly after their joins have saturated the pool. The skips include those of the joins.
 

@@ -7,4 +7,5 @@
 
 **Fix.** After a drop, the silence must also exceed the pool's delay.
 
-**Test.** The same one, unchanged. It was not reproduced on real processes.
+**Test.** The fix made that test pass. The change to the repairs was withdrawn afterwards, so it now passes without the fix too. The case `TwoStalls` of `KnownIssueBusyPoolTest` fails
+without it, with 8 violations where 4 are permitted, but that failure was not traced. The bug was not reproduced on real processes.

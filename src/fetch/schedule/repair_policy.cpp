@@ -187,11 +187,7 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
     return batch;
   }
   const bool is_required = state.subscription.backlog_cutoff.is_required(download);
-  // A few packets in the last round cost a busy pool less than the segment that it has already sent.
-  const int negligible_copy_count = batch.round_count <= 1 ? kMaxRepairPacketCount / batch.packet_count : 0;
-  batch.max_copy_count =
-      std::min(batch.max_copy_count,
-               std::max(compute_cpu_copy_limit(state, batch.round_count, is_required), negligible_copy_count));
+  batch.max_copy_count = std::min(batch.max_copy_count, compute_cpu_copy_limit(state, batch.round_count, is_required));
   batch.due_time =
       std::min(final_time, compute_due_time(state, download, std::min(download.loss_time, now), final_time));
   if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > kTimerMargin / 2 &&

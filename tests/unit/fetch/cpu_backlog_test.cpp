@@ -65,14 +65,6 @@ TEST_F(CpuBacklogTest, JobLeavesASenderWhoseGrantNoLongerCoversIt) {
   EXPECT_LT(compute_job_timeout(40, 3s), 500ms);
 }
 
-TEST_F(CpuBacklogTest, LastRepairOfOnePacketGetsCopiesForAllSenders) {
-  Download& download = add_download(150ms);
-  download.mark_known(kNow, 0);
-  download.get_part(0).requested = 1;
-  download.loss_time = kNow;
-  EXPECT_GE(plan_repairs(kNow, state, download).max_copy_count, 8);
-}
-
 TEST_F(CpuBacklogTest, SwitchingViewerRepairsItsFirstSegmentAtOnceUnlessThePoolIsFull) {
   Download& download = add_download(2500ms);
   download.apply_commit(kNow, {.descriptor = {.segment = 1}, .media_size = 500'000});
