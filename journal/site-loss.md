@@ -161,3 +161,26 @@ The start on a backlog needs spare capacity. In these runs 80% of 1,800 viewers 
 | 87% | 4,538 | 2,639 | 5,234 | 2,436 |
 
 Such a crowd in a nearly full pool still skips, and 271 of its viewers had not started at the end. That was not traced.
+
+### Results
+
+`bench/large_pool_86_percent.toml` on fresh seeds. No run had a violation or a viewer that never started. Good links have up to 115 ms and 2% loss.
+
+| build | seeds | skipped, of about 398,000 each | switch p99 on all links, ms | switches over 2 s on good links |
+| --- | --- | --- | --- | --- |
+| With the further copies | 7311 to 7313 | 0, 0, 0 | 2,278, 2,305, 2,463 | 1 of 205, 0 of 183, 0 of 229 |
+| **Without them (kept)** | 7321 to 7323 | **1, 4, 0** | 2,182, 2,381, 2,309 | not recorded |
+
+**The target of no skip is missed**, at 5 of 1.19 million. They are of three viewers of the lost site, with 206 to 255 ms and 6 to 8% loss, and were not traced. Three seeds cannot show that the copies explain the difference.
+The next attempt should permit those copies only in a backlog that the viewer need not drop.
+
+Other pools, with up to 1,800 viewers on seed 1, on a build with the copies and without the immediate repairs:
+
+| case | skips before, after | switch p99 before, after, in ms |
+| --- | --- | --- |
+| Two sites | 7, 0 | 5,132, 3,118 |
+| No sites, and a quarter of the seeders fail | 8, 0 | 3,527, 2,028 |
+| A site without publishers | 3, 0 | 4,473, 2,049 |
+| Expired sessions | not run, 0 | not run, 2,980 |
+
+None of these changes was measured on real processes.

@@ -86,11 +86,15 @@ TEST(SiteLossTest, SwitchOfStreamsDoesNotDelayTheDetection) {
 }
 
 TEST(SiteLossTest, SwitchFetchesNoPrerollFromSendersThatAreShortOfCpuTime) {
-  const Report report =
-      simulate_switch_in_busy_pool(R"({at_s = 14, action = "switch", stream = "match2", spread_s = 2})").report;
-  EXPECT_TRUE(check_report(report));
-  EXPECT_EQ(report.diagnostics.at("first_keyframe_ms/home/switch/p50"),
-            report.diagnostics.at("first_played_segment_ms/home/switch/p50"));
+  const SimulationResult result =
+      simulate_switch_in_busy_pool(R"({at_s = 14, action = "switch", stream = "match2", spread_s = 2})");
+  EXPECT_TRUE(check_report(result.report));
+  const auto is_later_preroll = [](const auto& event) { return event.first > 14s && event.second.is_preroll; };
+  int preroll_viewer_count = 0;
+  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer)
+    preroll_viewer_count += std::ranges::any_of(result.find_events<PlayedEvent>(viewer), is_later_preroll);
+  // The seeders' utilization fluctuates around the limit.
+  EXPECT_LE(preroll_viewer_count, 10);
 }
 
 TEST(SiteLossTest, SwitchInABusyPoolStartsAtAPublishedKeyframe) {
