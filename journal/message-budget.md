@@ -1,0 +1,89 @@
+# The message budget
+
+**This design is not in the product yet.** It fails `OverstatedCapTest.SeedersFollowAFallOfTheirLinksRates`, with a `recovery` violation. That test passes if the tight rate begins at seven rounds instead of six, but
+`OverloadTest.DoesNotCollapseAfterTheWholePoolRestarts` then has 101 late skips, against a limit of 100. Counting the rounds at the shortest round trip did not fix it. The cause was not traced.
+
+## Problem
+
+A viewer's requests rose from 7 a second at a round trip of 100 ms to 112 at 900 ms, and the seeders' messages from 13 to 36. An overload lengthens the round trip, so it fed itself. The aim was at most
+twice the messages of a 100 ms link, in each direction, without more skips.
+
+With at most three rounds left, each range shrank to 160 ms and got up to five copies, each burst's losses became a batch with up to twelve messages, and each commit was requested before it could have arrived. Those
+rules were made for the rare late segment. A long round trip applied them to every segment.
+
+## The limit
+
+A segment needs one request for each of four senders, and one for each round of repairs. A request that has no later round needs five or six copies at 10% loss, and one with a single later round needs two or three. At 900 ms
+and 10% loss, that is about 8 for ranges and 7 for repairs, against 6.2 to 11 at 100 ms. **Twice the reference is therefore at the limit of what keeps the skips as they are**, and below it where a segment has two rounds.
+
+## Design
+
+`MessageBudget` is a token bucket. `compute_message_limit` sets its rate from a model of the same viewer at 100 ms. The level sets a price: a further copy is sent only if it lowers the risk of a skip by more than an
+acceptable risk, which rises from 1e-14 to 1 as the bucket empties. An empty bucket stops new jobs. `needs_fewer_messages` turns on the savings that cost no round. With a full bucket and a short round trip, nothing changes.
+
+## Results
+
+Simulated, seed 91, 20 viewers for 150 s, 4 Mbit/s, before and after. Skips exclude `not_started`, which did not change, and are of about 2,950 segments, or 11,800 short ones.
+
+| link | requests a second at 100 ms | round trip, ms | requests a second | seeders' messages a second, and at 100 ms | skips | overhead |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 to 10% loss | 6.4 | 500 | 16.9, 11.3 | 20.7, 17.3; 11.6 | 0, 0 | 12%, 12% |
+| 0 to 10% loss | 6.4 | 900 | 108.0, 11.7 | 33.9, 18.6; 11.6 | 1, 1 | 14%, 17% |
+| The same with seeder kills | | 900 | 101.8, 13.7 | 34.5, 20.9 | 1, 2 | 15%, 19% |
+| No loss | 2.9 | 900 | 23.1, 4.6 | 26.1, 15.2; 9.4 | 0, 0 | 7%, 6% |
+| 10% loss | 8.1 | 900 | 134.8, 14.0 | 44.5, 21.4; 13.2 | 1, **5** | 26%, 33% |
+| 10% loss, 14 Mbit/s | | 900 | 146.4, 14.1 | 48.6, 23.1 | 3, **23** | 27%, 39% |
+| 10% loss, a delay of 2 s | 16.4 | 300 | 114.6, 31.1 | 45.7, 27.6; 15.0 | 0, 0 | 29%, 32% |
+| 8% loss in runs of four, a delay of 2 s | 15.3 (seed 1) | 300 | 257.7, **110.0** | 32.9, 29.0 | 0, 1 | 25%, 27% |
+| Segments of 250 ms, 2 Mbit/s | 6.5 | 900 | 142.5, 10.5 | 48.3, 12.5; 14.6 | 0, **3** | 20%, 20% |
+
+Real processes on one core of a busy machine: 600 viewers and 6 seeders are stopped for half of the time from 18 to 26 s. The runs alternated. The later executable also had that day's changes to failovers.
+
+| | seeds | skips of 19,700 | datagrams in 16 s, thousands | peak a second, thousands | last skip, s |
+| --- | --- | --- | --- | --- | --- |
+| before | 41-43 | 9,353, 6,292, 6,241 | 460, 480, 489 | 42, 49, 47 | 39, 36, 36 |
+| after | 41-43 | 4,159, 3,345, 721 | 294, 291, 290 | 28, 29, 30 | 31, 31, 28 |
+
+The measured traces (seed 7711) skip 344 of 16,576 before and after. 24 scenarios of changing links skip none of 91,800, before and after. These runs had a factor of three for faults, which is now six, and preceded the later start of the savings in a CPU backlog.
+
+## Each change by itself
+
+Simulated, with 12 to 30 viewers. Unless stated, the link has 900 ms and 10% loss. The rows were measured during the work, each against the state before it.
+
+| change | gain |
+| --- | --- |
+| The price, ranges of a whole cycle, and one batch for each round, together | 129 requests a second became 16.5, with 25 skips in 760 after the start. |
+| Commits are requested only in the last round | 4.4 messages a second became 0.0, and 6.8 became 0.0 at 300 ms with a delay of 2 s. |
+| The last round for a commit is never missed | 13 to 18 `unpublished` skips in 2,901 became 0, on a clean link with 600 ms and a delay of 2 s. |
+| A job waits for the answer to a later request that repeated it, if that costs no round | Overhead 37.3% to 34.4%, and 158 skips in 8,899 to 138. |
+| An unanswered request with few copies does not make its sender suspected | 172 skips to 138. |
+| A batch's margin includes the link's time for two bursts | 331 skips in 2,366 to 121, at 14 Mbit/s. |
+| A batch does not wait if no pending job could add to it | 121 to 97. |
+| A lost range is priced as 1.5 rounds worse than a lost repair | 98 to 31. |
+| Two senders for a first repair in the last round but one | 31 to 16, and half the last rounds. |
+| A last round gets one more message | `low_delay_worst_link` skipped 1 of 54,700 before, which failed its test. Too few skips remain to measure the gain. |
+| Interleaving: a whole segment in half parts, one request for each sender | With seeder kills, 2 skips in 2,950 to 0 at 300 ms and 2 s, and 7 to 3 at 900 ms. It costs 4.5 bursts a second. |
+
+## What failed
+
+| attempt or guess | result |
+| --- | --- |
+| The stop of new jobs as the main limit | It caused a collapse: 47 skips in 470 on a clean link, against 0 without it. The last 30% of the bucket now buy no copies, so the stop is rare. |
+| Savings only while the bucket is low | Not built, because a viewer would spend its whole budget on short ranges. The round trip turns them on too. |
+| The same rate at short round trips | Four fault tests skipped more. A fault multiplies the messages of a 100 ms link too, so the rate is six times higher while the round trip adds no copies. With three times, a split and a pause of publication still spent a fifth of it. |
+| The savings from the start of a CPU backlog of the senders | A restart of a pool cost 1 or 2 segments on some seeds, where it had cost none. The savings now begin there at half of the budget. |
+| Ranges of 2 or 4 s, to leave messages for copies | No fewer skips at 14 Mbit/s, and 18 instead of 12 with seeder kills. |
+| A rate of twice the lowest reference, 11.6 instead of 15.7 | 7 skips in 2,937 after the start instead of 1, and 4 in 2,950 instead of 0 with a delay of 2 s. |
+| The guess that missing copies caused the skips | With twice the budget, 90 of 138 remained. They were on narrow links, where the batches waited too long. |
+| Requests a round early, so that a Status acknowledges them and their copies cost nothing | Not built. The viewer predicts one segment, so at 900 ms a range can be at most 0.1 to 0.85 s early, and no acknowledgment returns in time. |
+| The bound under runs of loss | 25 skips in 2,950 instead of 0, with 300 ms and a delay of 2 s. A run is counted in packets, so n requests are all lost with 0.08 × 0.75^(n-1). Such links get four times the rate: 110 requests a second instead of 261. |
+
+## What stands in the way
+
+- **The reference is no single number.** At 100 ms and 10% loss, a viewer sends 6.3 requests a second on a link of 50 Mbit/s and 11 on one of 100, where it repairs at once to keep a reserve for outages. The model follows their mean.
+- **Two rounds on a narrow link.** At 900 ms, 10% loss and 14 Mbit/s, the end of a segment has two rounds, and the budget does not pay for both. More skips remain there, and with seeder kills at 900 ms.
+- **Messages outside the budget:** probes, which rise to 3 a second while a viewer skips, and announcements, which reach 33 a second while it fetches nothing.
+- **WebSocket** is within 1.12 times without loss. At 2% loss and 900 ms it sends 3.7 times and receives 4.4 times the messages. The scheduler's copies and cancellations are the likely cause; that was not traced.
+- **One round.** Pending packets are then requested again, and late ones count as loss, which raises the model. A clean link with 1.3 s and a delay of 3 s had 3.3 times the requests.
+
+`message_bound_test.cpp` has the property test, and expected failures for the last two. No threshold of the repair policy was deleted: they still give the copies that a request wants, and the budget only lowers them.
