@@ -46,7 +46,9 @@ def print_totals(report: Table) -> None:
         print(f"{label}: skipped {skipped} of {total} viewer-segments; {unstarted} viewers never started")
     diagnostics = report["diagnostics"]
     print("violations:", report["violations"])
-    print("first segment after a switch, ms:", diagnostics["switch_to_first_segment_ms"])
+    for label, name in (("good", "good_link_switch_ms"), ("steady", "steady_link_switch_ms"),
+                        ("all", "switch_to_first_segment_ms")):
+        print(f"first segment after a switch on {label} links, ms:", diagnostics.get(name))
     print("simulator:", diagnostics["process"])
 
 

@@ -62,3 +62,19 @@ Commit bc77d482 and seed 7201, once: 112 GiB, 7.7 core-hours, and 21 minutes on 
 
 Not tried: dropping preroll in a pool that lacks CPU time, TLS session resumption across seeders, and more spare capacity. The confirmation on real processes is `fifty_streams` with 345 native
 viewers, and the audit's [site loss](promise-check.md) with the production commands. Neither saturates a seeder's CPU.
+
+## A representative small size
+
+With `--viewers 10000 --stream-divisor 12`, the replicas of six streams take about the share of a seeder's CPU that 50 take at the full size. One run with seed 5701, with the first fixes for the site's loss and an early version of those for
+[pauses](publication-pauses.md), skipped 1 of 335,460 segments, had no violation, and started every viewer. That skip was on a traced link, 5 s into the stream. The full size has 6e-6 of skips before the site's loss, which is two at this size,
+so runs of this size cannot show or refute the target. Those skips remain untraced.
+
+## A viewer's memory
+
+`heaptrack` at the peak of a run with 1,200 viewers and 60 seeders, in KiB for each viewer:
+
+| candidates | paths | jobs | former senders | the simulator's arrivals | `Viewer` | playout and timeline | connections at seeders | the check of requested rates |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 26 | 15 | 11 | 9 | 10 | 8 | 8 | 8 | 5 |
+
+A million viewers in 58 GiB need 55 KiB each. No item is over a quarter of the total, so that takes a change of nearly all of these structures, and none was made. The largest single gain would be member records that the viewers of a process share.

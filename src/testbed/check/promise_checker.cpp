@@ -204,6 +204,11 @@ void check_limits(const CheckedGroup& group, const MetricSums& sums, Report& rep
   check_limit("tcp_share_ratio", limits.max_tcp_share_ratio, metrics.tcp_share_ratio);
 }
 
+// The links of scenarios/surge.toml.
+constexpr DataRate kGoodLinkMinRate = DataRate::from_mbps(12);
+constexpr float kGoodLinkMaxLoss = 0.02F;
+constexpr Duration kGoodLinkMaxRtt = 115ms;
+
 // What the streams of a run add up to.
 struct RunSums {
   std::vector<MetricSums> groups;
@@ -221,6 +226,11 @@ void add_start_times(const CheckConfig& config, const ViewerRecord& viewer, RunS
   ++sums.start_ms["first_played_segment_ms/" + suffix][(play_time - viewer.join_time).count()];
   ++sums.start_ms["first_keyframe_ms/" + suffix]
                  [(std::min(play_time, viewer.first_preroll_time) - viewer.join_time).count()];
+  const ViewerProfile& profile = viewer.profile;
+  if (!profile.follows_switch || config.get_traced_link(profile.index).trace) return;
+  ++sums.start_ms["steady_link_switch_ms"][(play_time - viewer.join_time).count()];
+  if (profile.downlink_rate >= kGoodLinkMinRate && profile.loss <= kGoodLinkMaxLoss && profile.rtt <= kGoodLinkMaxRtt)
+    ++sums.start_ms["good_link_switch_ms"][(play_time - viewer.join_time).count()];
 }
 
 void check_viewers(const RunTimeline& timeline, RunSums& sums, Report& report) {
