@@ -53,6 +53,7 @@ export class MediaWriter {
   #drainTime = null; // When the draining of the video decoder began, in seconds of performance.now.
   /** @type {number | null} */
   #firstAppendTime = null; // In seconds of performance.now.
+  #hasPausedAtDrain = false; // The page was too late to seek, so the element has ended. It continues after the seek.
   #removalTime = 0;
   #rewritePosition = -Infinity; // Of the latest eviction.
   requestedPosition = NaN; // This and the next are of the latest seek.
@@ -138,6 +139,7 @@ export class MediaWriter {
     // Rounding must not select the picture before a keyframe.
     this.#pendingPosition = this.#removalTime = Math.max(position, (keyframe?.time ?? 0) + 0.001);
     this.#hasAppended = false;
+    this.#hasPausedAtDrain ||= this.#drainTime !== null && this.#video.ended;
     this.#drainTime = null;
     this.#hasLeadIn = Boolean(keyframe?.lead_in);
     this.#videoReader = keyframe && new VideoReader(keyframe);
@@ -248,7 +250,8 @@ export class MediaWriter {
       this.#video.currentTime = this.requestedPosition = this.#continuesPlayback ? this.continuationPosition : this.#pendingPosition;
       this.requestTime = performance.now() / 1000;
       this.#pendingPosition = null;
-      this.#continuesPlayback = false;
+      if (this.#hasPausedAtDrain) this.#video.play().catch(() => {});
+      this.#continuesPlayback = this.#hasPausedAtDrain = false;
     }
   }
 

@@ -471,6 +471,25 @@ def test_hls_fallback_decodes_the_whole_open_gop_after_a_gap(site, browser, last
         pytest.fail(f"{missing_count} frames were not decoded")
 
 
+def test_open_gops_continue_after_a_long_task_of_the_page_at_a_gap(site, browser):
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": """
+        const { endOfStream } = MediaSource.prototype;
+        MediaSource.prototype.endOfStream = function () {
+          MediaSource.prototype.endOfStream = endOfStream;
+          endOfStream.call(this);
+          window.hasBlocked = true;
+          for (const end = Date.now() + 2500; Date.now() < end;);
+        };"""})
+    entries = write_open_gop_segments(site, 15)
+    playlist = PLAYLIST_HEADER + "".join(entries[:3])
+    play_until_stall(site, browser, playlist)
+    playlist += "#EXT-X-DISCONTINUITY\n"
+    replace_playlist(site, playlist + entries[7])
+    wait_until(lambda: browser.execute_script("return window.hasBlocked"), "the long task")
+    replace_playlist(site, playlist + "".join(entries[7:]))
+    wait_without_errors(browser, f"currentTime > {LEAD_IN_START_S + 7}")
+
+
 def test_hls_fallback_restarts_in_played_open_gops_and_shows_no_played_picture(site, browser):
     entries = write_open_gop_segments(site)
     play_until_stall(site, browser, PLAYLIST_HEADER + "".join(entries[:5]))
