@@ -78,3 +78,7 @@ so runs of this size cannot show or refute the target. Those skips remain untrac
 | 26 | 15 | 11 | 9 | 10 | 8 | 8 | 8 | 5 |
 
 A million viewers in 58 GiB need 55 KiB each. No item is over a quarter of the total, so that takes a change of nearly all of these structures, and none was made. The largest single gain would be member records that the viewers of a process share.
+
+## After the fixes for the site's loss
+
+The question for a machine of 32 cores and 64 GiB: do the fixes hold at the largest size that fits it, where a run can show a skip ratio of 1e-6? The development machine has neither the free memory nor the free cores.

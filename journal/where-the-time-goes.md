@@ -141,3 +141,7 @@ Even all four cannot be expected to pass 200 viewers on these machines, whose li
 the bundle's scenario was 100000, and the options were `--load-mbps 400` and, for `lab`, `--poll-interval-ms 8`. The simulated rows are from `braidcast sim bench/large_pool_86_percent.toml --seed N --report FILE`, which takes 4 minutes and 1.4 GiB on one core.
 
 A rehearsal on four machines found that the sampler missed the workers, which rename themselves. Everything together used 119 core-hours, of which the start of the 500 machines took 53.
+
+## The second table
+
+The question for 500 machines: three cores passed with 30 machines, but a machine's cost grows with their number. Does test day pass at the largest size available, and where does the time go there?
