@@ -82,3 +82,32 @@ A million viewers in 58 GiB need 55 KiB each. No item is over a quarter of the t
 ## After the fixes for the site's loss
 
 The question for a machine of 32 cores and 64 GiB: do the fixes hold at the largest size that fits it, where a run can show a skip ratio of 1e-6? The development machine has neither the free memory nor the free cores.
+
+Commit 955d810e and seed 58731, once, with `--viewers 466667 --seeders-per-site 28`: 51 GiB, 3.9 core-hours, and 9.5 minutes on 28 threads. **That is 47% of the full size**, with seeders of the same cores, caps and streams.
+The size came from an estimate of 55 GiB; by the measured memory, about 550,000 viewers would have fitted. **It misses the target for skips by four segments**, and meets the others.
+
+| measure | bc77d482, a million viewers | 955d810e, 466,667 viewers | target |
+| --- | --- | --- | --- |
+| Skipped on steady links | 2,814 of 26,863,473 (1.0e-4) | **16 of 12,504,750 (1.3e-6)** | 1e-6 |
+| Skipped on traced links | 3,552 of 6,836,116 (5.2e-4) | 127 of 3,172,424 (4.0e-5) | 1e-4 |
+| Violations | 514 of `recovery` | none | none |
+| Viewers that never started | 26 | none | none |
+| A switch on good links, p99 | not recorded | 1.92 s, of 5,916 | 2 s |
+| A switch on all steady links, p99 | not recorded | 2.59 s, of 75,062 | 3 s |
+| A switch on all links, median and p99 | 1.6 and 4.5 s | 0.90 and 2.59 s | |
+| The remaining seeders' CPUs after the site's loss | full for 4 s | 95% for 2 s | |
+
+The two columns differ in size and seed as well as in code. In particular, a site has 28 seeders instead of 60, and [a site of 60](site-loss.md#handshakes-in-the-cpu-estimate-and-a-site-of-60-seeders) has shown faults that smaller ones did not.
+
+- **All 16 skips are of browsers**, and none was traced. Eight are `not_started`, of which six are in the failed site; its WebTransport viewers' switch takes 3.05 s at the 99th percentile, against 2.4 s elsewhere.
+  The others are three `late` segments and one `incomplete` one, and four `no_keyframe` in the same groups. One run cannot tell 1.3e-6 from 1e-6.
+- Of the 143 skips on all links, 66 have deadlines before 29 s, and 61 from 32 to 35 s. `recovery` exempted 36 because of the viewer's own link.
+- **The messages still rise at the site's loss**: seeders receive 21.5 per viewer-second in the second after it, against 7.7 before it and 8.8 one second later.
+
+`bench/large_pool_86_percent.toml` ran beside it, with the same commit. No run had a violation or a viewer that never started. **Two of the three miss the target of no skip**, each by one `incomplete` segment of a WebTransport viewer.
+
+| seed | skipped | a switch on good links, p99, of about 185 | on all steady links |
+| --- | --- | --- | --- |
+| 58732 | 1 of 397,322 | 1.81 s | 2.38 s |
+| 58733 | 0 of 396,057 | 2.15 s | 2.49 s |
+| 58734 | 1 of 397,167 | 1.87 s | 2.29 s |
