@@ -139,7 +139,7 @@ export class MediaWriter {
     // Rounding must not select the picture before a keyframe.
     this.#pendingPosition = this.#removalTime = Math.max(position, (keyframe?.time ?? 0) + 0.001);
     this.#hasAppended = false;
-    this.#hasPausedAtDrain ||= this.#drainTime !== null && this.#video.ended;
+    this.#hasPausedAtDrain ||= this.#hasEndedAtDrain;
     this.#drainTime = null;
     this.#hasLeadIn = Boolean(keyframe?.lead_in);
     this.#videoReader = keyframe && new VideoReader(keyframe);
@@ -195,6 +195,12 @@ export class MediaWriter {
   get #canDrainDecoder() {
     return this.#isNearBlockingFrame(MAX_UNSHOWN_FRAME_COUNT) && !this.isSeeking && this.#audioReader !== null &&
       this.#timeline.audioEnd > this.#videoReader.blockingFrame.time + DRAIN_TIMEOUT;
+  }
+
+  // `ended` is cleared when the duration grows again, but the element stays paused beyond the frame.
+  get #hasEndedAtDrain() {
+    const { ended, paused, seeking } = this.#video;
+    return this.#drainTime !== null && (ended || (paused && !seeking && this.#isNearBlockingFrame(0)));
   }
 
   #computeWriteDuration() {

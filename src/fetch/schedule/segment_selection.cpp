@@ -206,7 +206,7 @@ SegmentForecasts select_by_host_load(TimePoint now, const FetchState& state, con
 
 SegmentForecasts select_segments(TimePoint now, const FetchState& state, const SegmentForecasts& all_forecasts) {
   if (!state.policy.whole_skips) return all_forecasts;
-  const SegmentForecasts forecasts = select_by_host_load(now, state, all_forecasts);
+  SegmentForecasts forecasts = select_by_host_load(now, state, all_forecasts);
   if (forecasts.empty()) return forecasts;
   BRAIDCAST_ASSERT(std::ranges::is_sorted(forecasts, {},
                                           [](const SegmentForecast& forecast) { return forecast.download->deadline; }));
