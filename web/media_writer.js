@@ -53,7 +53,7 @@ export class MediaWriter {
   #drainTime = null; // When the draining of the video decoder began, in seconds of performance.now.
   /** @type {number | null} */
   #firstAppendTime = null; // In seconds of performance.now.
-  #hasPausedAtDrain = false; // The page was too late to seek, so the element has ended. It continues after the seek.
+  #playsAfterSeek = false; // If the page is late, a drained element ends and pauses, before or during the seek.
   #removalTime = 0;
   #rewritePosition = -Infinity; // Of the latest eviction.
   requestedPosition = NaN; // This and the next are of the latest seek.
@@ -139,7 +139,7 @@ export class MediaWriter {
     // Rounding must not select the picture before a keyframe.
     this.#pendingPosition = this.#removalTime = Math.max(position, (keyframe?.time ?? 0) + 0.001);
     this.#hasAppended = false;
-    this.#hasPausedAtDrain ||= this.#hasEndedAtDrain;
+    this.#playsAfterSeek ||= this.#drainTime !== null && !this.#hasPausedBeforeGap;
     this.#drainTime = null;
     this.#hasLeadIn = Boolean(keyframe?.lead_in);
     this.#videoReader = keyframe && new VideoReader(keyframe);
@@ -197,10 +197,9 @@ export class MediaWriter {
       this.#timeline.audioEnd > this.#videoReader.blockingFrame.time + DRAIN_TIMEOUT;
   }
 
-  // `ended` is cleared when the duration grows again, but the element stays paused beyond the frame.
-  get #hasEndedAtDrain() {
-    const { ended, paused, seeking } = this.#video;
-    return this.#drainTime !== null && (ended || (paused && !seeking && this.#isNearBlockingFrame(0)));
+  // That is the fan's pause. A drained element that has ended is beyond the blocking frame.
+  get #hasPausedBeforeGap() {
+    return this.#video.paused && (this.#video.seeking || !this.#isNearBlockingFrame(0));
   }
 
   #computeWriteDuration() {
@@ -256,8 +255,8 @@ export class MediaWriter {
       this.#video.currentTime = this.requestedPosition = this.#continuesPlayback ? this.continuationPosition : this.#pendingPosition;
       this.requestTime = performance.now() / 1000;
       this.#pendingPosition = null;
-      if (this.#hasPausedAtDrain) this.#video.play().catch(() => {});
-      this.#continuesPlayback = this.#hasPausedAtDrain = false;
+      if (this.#playsAfterSeek && this.#video.paused) this.#video.play().catch(() => {});
+      this.#continuesPlayback = this.#playsAfterSeek = false;
     }
   }
 

@@ -15,7 +15,7 @@ it gets further ones, so the seek discarded them. I first blamed Chromium's fram
 **Test.** The same test, which now requires all of those frames.
 
 **A regression of that fix**, found by a tester: if the page's thread was busy for a second during the drain, the element reached the source's end and stayed paused. I had assumed that the seek always comes first.
-The seek now continues such an element. `test_open_gops_continue_after_a_long_task_of_the_page_at_a_gap` shows it. Checking only `ended` passed that test but not the tester's script,
-in which the duration had grown again before the seek.
+The seek now continues such an element. `test_open_gops_continue_after_a_long_task_of_the_page_at_a_gap` shows it. Checking only `ended` passed that test but not the tester's script.
+I then guessed that the duration had grown again before the seek. In fact the element ended after the seek had begun, while its buffers were cleared, so the page decides when it sets the position.
 
 **Open.** A stream without audio is not drained, because its element would end and pause there. It still loses the decoder's two or three pictures before such a gap.

@@ -67,3 +67,17 @@ for (const [wasLinkDown, expectedCount] of [[true, 3], [false, 1]]) {
     assert.equal(closers.length, expectedCount);
   });
 }
+
+// An expected failure; see "Viewers find the last live seeder slowly" in docs/known-issues.md.
+test('a silent link gets at most one handshake before a link check', { todo: true }, ({ mock }) => {
+  mock.method(globalThis, 'fetch', () => new Promise(() => {}));
+  const limiter = new HandshakeLimiter(true);
+  limiter.recordAnswer(0);
+  let startCount = 0;
+  for (let address = 0; address < 12; ++address) {
+    if (!limiter.canStartHandshake(1000, address, 0)) continue;
+    limiter.recordStart(1000);
+    ++startCount;
+  }
+  assert(startCount <= 1, `${startCount} handshakes began`);
+});
