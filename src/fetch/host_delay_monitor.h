@@ -15,7 +15,10 @@ class HostDelayMonitor {
   // Records that this timeout runs at `now`.
   void record_timeout(TimePoint now) {
     previous_delay_ = std::exchange(last_delay_, std::exchange(pending_delay_, {}));
-    if (is_saturated()) saturation_time_ = now;
+    if (!is_saturated()) return;
+    const Duration decay = (now - last_delay_ - std::exchange(saturation_time_, now)) / kDecayDivisor;
+    shortage_duration_ =
+        std::min(std::max<Duration>(shortage_duration_ - decay, 0ms) + last_delay_, kMaxShortageDuration);
   }
 
   [[nodiscard]] bool is_late() const { return last_delay_ > kMaxPollDelay; }
@@ -25,13 +28,18 @@ class HostDelayMonitor {
   [[nodiscard]] Duration get_delay() const { return is_saturated() ? (last_delay_ + previous_delay_) / 2 : 0ms; }
   // When is_saturated last held, or kDistantPast.
   [[nodiscard]] TimePoint get_saturation_time() const { return saturation_time_; }
+  // The sum of the delays of a saturated host, as of get_saturation_time. It decays between saturations.
+  [[nodiscard]] Duration get_shortage_duration() const { return shortage_duration_; }
 
  private:
   static constexpr Duration kMaxPollDelay = 40ms;  // Twice the longest poll interval of a driver.
+  static constexpr Duration kMaxShortageDuration = 8s;
+  static constexpr int kDecayDivisor = 4;
 
   Duration pending_delay_{};
   Duration last_delay_{};
   Duration previous_delay_{};
+  Duration shortage_duration_{};
   TimePoint saturation_time_ = kDistantPast;
 };
 

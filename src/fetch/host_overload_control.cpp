@@ -17,16 +17,42 @@ constexpr Duration kMaxFullSpeedDelay = 50ms;
 constexpr double kMinBackoffSpeed = 1.0 / 16;
 constexpr double kMaxBackoffSpeed = 2;  // On a host that has recovered, so that each backoff ends within 2 s.
 // A host that is on time for 1 to 2 times this long has carried most of the viewers that had backed off.
-constexpr Duration kMinRecoveryDuration = 600ms;
+constexpr Duration kFullRecoveryDuration = 600ms;
+// A shorter shortage is probably not the viewers' own load. A longer one raises the recovery duration by half its
+// excess.
+constexpr Duration kMaxTransientDuration = 600ms;
+constexpr Duration kMinRecoveryDuration = 30ms;
 constexpr Duration kConfirmationDelay = 1ms;
 // Between the timeouts that measure the host during a backoff.
 constexpr Duration kMinSamplingInterval = 50ms;
 constexpr Duration kMaxSamplingInterval = 250ms;
 // After a saturation, until the segments that depend on an omitted one have passed.
 constexpr Duration kMaxKeyframeWait = 10s;
+constexpr Duration kKeyframeMargin = 500ms;  // During a backoff, only the next poll shows an unpredicted keyframe.
 
 bool has_begun(const Download& download) {
   return (download.first_request_time != kNever && !download.is_abandoned) || download.count_stored_packets() > 0;
+}
+
+// From the first request of a segment to its last repair, apart from the transfer, on a host with `delay`.
+Duration compute_repair_duration(const FetchState& state, Duration delay) {
+  // The round trip includes a part of the delay.
+  Duration round_duration = state.rtt;
+  for (const Path* path : state.senders)
+    round_duration = std::max(round_duration, path->get_estimates().get_base_rtt() + delay);
+  return scale_duration(round_duration, 1 + count_repair_rounds(state.link.get_loss()));
+}
+
+// Whether each keyframe, present or future, keeps its repair rounds and a margin if it begins `delay` late.
+bool can_delay_keyframes(TimePoint now, const FetchState& state, Duration delay) {
+  const Subscription& subscription = state.subscription;
+  const Duration required_duration =
+      delay + kKeyframeMargin + subscription.profile.get_segment_duration() + compute_repair_duration(state, 0ms);
+  return !subscription.downloads.empty() && std::ranges::all_of(subscription.downloads, [&](const Download& download) {
+    const bool is_pending =
+        now < download.deadline && !has_begun(download) && !subscription.needs_predecessor(download);
+    return std::max(download.ingest_time, is_pending ? now : kDistantPast) + required_duration < download.deadline;
+  });
 }
 
 // Whether enough passes are left to request the rest of `download`, and to read the last answer.
@@ -56,17 +82,14 @@ bool HostOverloadControl::can_begin_segment(TimePoint now, const FetchState& sta
   const double delay_ratio = to_seconds(delay) / to_seconds(kMediaPerPass);
   const Duration transfer_duration =
       scale_duration(segment_duration, std::max(delay_ratio, 1.0) + delay_ratio * margin_);
-  // The round trip includes a part of the delay.
-  Duration round_duration = state.rtt;
-  for (const Path* path : state.senders)
-    round_duration = std::max(round_duration, path->get_estimates().get_base_rtt() + delay);
-  return std::max(now, download.ingest_time) + transfer_duration +
-             scale_duration(round_duration, 1 + count_repair_rounds(state.link.get_loss())) <
+  return std::max(now, download.ingest_time) + transfer_duration + compute_repair_duration(state, delay) <
          download.deadline;
 }
 
 bool HostOverloadControl::has_host_recovered(TimePoint now, const FetchState& state) const {
-  return now >= state.host.get_saturation_time() + scale_duration(kMinRecoveryDuration, 1 + margin_);
+  const Duration recovery_duration = std::clamp((state.host.get_shortage_duration() - kMaxTransientDuration) / 2,
+                                                kMinRecoveryDuration, kFullRecoveryDuration);
+  return now >= state.host.get_saturation_time() + scale_duration(recovery_duration, 1 + margin_);
 }
 
 void HostOverloadControl::start_backoff(TimePoint now) {
@@ -95,7 +118,7 @@ TimePoint HostOverloadControl::update_backoff(TimePoint now, const FetchState& s
   const bool was_saturated = !state.host.is_saturated() && state.host.get_saturation_time() >= update_time_;
   const Duration elapsed = was_saturated ? 0ms : now - update_time_;
   update_time_ = now;
-  // A backoff elapses only while the viewer could begin a segment at once, so that the others see its load in time.
+  // A backoff elapses mainly while the viewer could begin a segment at once, so that the others see its load in time.
   const auto first = std::ranges::find_if(subscription.downloads, [&](const Download& download) {
     return is_candidate(download) && download.ingest_time < now && !subscription.needs_predecessor(download) &&
            can_begin_segment(now, state, download);
@@ -106,7 +129,13 @@ TimePoint HostOverloadControl::update_backoff(TimePoint now, const FetchState& s
     backoff_ -= scale_duration(elapsed, speed);
     // The estimate of an ingest time moves with the clock's.
     min_ingest_time_ = first->ingest_time - subscription.profile.get_segment_duration() / 2;
+  } else {
+    backoff_ -= scale_duration(elapsed, kMinBackoffSpeed);
   }
+  // On a recovered host, the rest of a backoff only spreads the viewers' starts, so it must cost no playable segment.
+  if (has_host_recovered(now, state) &&
+      !can_delay_keyframes(now, state, scale_duration(backoff_, 1 / kMaxBackoffSpeed)))
+    backoff_ = 0ms;
   return is_backing_off() ? now + std::clamp(2 * delay, kMinSamplingInterval, kMaxSamplingInterval) : kNever;
 }
 
@@ -118,7 +147,8 @@ void HostOverloadControl::record_outcome(TimePoint now, const FetchState& state,
 
 bool HostOverloadControl::is_omitted(TimePoint now, const FetchState& state, const Download& download) const {
   const Subscription& subscription = state.subscription;
-  if (!is_backing_off() && now > state.host.get_saturation_time() + kMaxKeyframeWait) return false;
+  const Duration keyframe_wait = state.host.get_shortage_duration() > kMaxTransientDuration ? kMaxKeyframeWait : 0ms;
+  if (!is_backing_off() && now > state.host.get_saturation_time() + keyframe_wait) return false;
   if (subscription.needs_predecessor(download)) {
     const Download* previous = find_download(subscription.downloads, download.get_segment() - 1);
     if (previous == nullptr ? subscription.has_skipped_last
