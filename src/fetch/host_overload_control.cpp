@@ -21,7 +21,6 @@ constexpr Duration kFullRecoveryDuration = 600ms;
 // A shorter shortage is probably not the viewers' own load. A longer one raises the recovery duration by half its
 // excess.
 constexpr Duration kMaxTransientDuration = 600ms;
-constexpr Duration kMinRecoveryDuration = 30ms;
 constexpr Duration kConfirmationDelay = 1ms;
 // Between the timeouts that measure the host during a backoff.
 constexpr Duration kMinSamplingInterval = 50ms;
@@ -87,8 +86,8 @@ bool HostOverloadControl::can_begin_segment(TimePoint now, const FetchState& sta
 }
 
 bool HostOverloadControl::has_host_recovered(TimePoint now, const FetchState& state) const {
-  const Duration recovery_duration = std::clamp((state.host.get_shortage_duration() - kMaxTransientDuration) / 2,
-                                                kMinRecoveryDuration, kFullRecoveryDuration);
+  const Duration recovery_duration =
+      std::clamp((state.host.get_shortage_duration() - kMaxTransientDuration) / 2, Duration{}, kFullRecoveryDuration);
   return now >= state.host.get_saturation_time() + scale_duration(recovery_duration, 1 + margin_);
 }
 
