@@ -1,5 +1,8 @@
 # The message budget
 
+**This design is not in the product yet.** It fails `OverstatedCapTest.SeedersFollowAFallOfTheirLinksRates`, with a `recovery` violation. That test passes if the tight rate begins at seven rounds instead of six, but
+`OverloadTest.DoesNotCollapseAfterTheWholePoolRestarts` then has 101 late skips, against a limit of 100. Counting the rounds at the shortest round trip did not fix it. The cause was not traced.
+
 ## Problem
 
 A viewer's requests rose from 7 a second at a round trip of 100 ms to 112 at 900 ms, and the seeders' messages from 13 to 36. An overload lengthens the round trip, so it fed itself. The aim was at most

@@ -155,7 +155,6 @@ void Playout::record_completion(TimePoint now, SegmentNumber segment) {
 void Playout::update_live_delay(TimePoint now) {
   if (const std::optional<Duration> live_delay = delay_controller_->update_delay(now, fetcher_.get_state())) {
     schedule_.set_live_delay(now, *live_delay);
-    fetcher_.mark_automatic_delay();
     output_.emit_event(LiveDelayEvent{*live_delay});
   }
 }

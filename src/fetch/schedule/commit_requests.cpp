@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "fetch/schedule/message_limit.h"
 #include "fetch/schedule/repair_policy.h"
 
 namespace braidcast {
@@ -16,37 +15,28 @@ constexpr int kMaxCopyCountPerSender = 3;
 
 TimePoint request_commits(TimePoint now, const FetchState& state, const RateAllocation& senders, JobTable& jobs) {
   TimePoint next_time = kNever;
-  const bool saves_messages = needs_fewer_messages(state);
   for (const Download& download : state.subscription.downloads) {
     if (download.has_commit() || download.is_abandoned || now >= download.deadline) continue;
     const TimePoint expected_time =
         std::min(download.ingest_time + state.subscription.profile.get_segment_duration() + state.round_duration,
                  download.get_end_known_time());
-    const TimePoint final_time = download.deadline - state.rtt - kTimerMargin;
-    const TimePoint urgent_time =
-        saves_messages ? final_time : download.deadline - state.round_duration * kCommitRoundCount;
+    const TimePoint urgent_time = download.deadline - state.round_duration * kCommitRoundCount;
     const auto add_grace_period = [&](TimePoint time) { return std::clamp(urgent_time, time, time + kGracePeriod); };
     TimePoint request_time =
         add_grace_period(std::max(expected_time, download.commit_request_time + state.round_duration));
     // A later commit shows that this one exists.
     if (download.get_segment() + 1 < state.subscription.newest_segment)
       request_time = std::min(request_time, download.commit_request_time + 2 * state.round_duration);
-    // Few Statuses may follow the commit in time, so the last round does not pass unused.
-    if (saves_messages && download.commit_request_count == 0 && download.get_known_part_count() > 0)
-      request_time = std::min(request_time, final_time);
     if (now >= request_time) {
       const int round_count = state.compute_round_count(now, download.deadline);
       const int copy_count = std::min<int>(compute_repair_copy_count(state.link.get_loss(), round_count - 1, true),
                                            kMaxCopyCountPerSender * std::ssize(senders));
-      const RequestSpread spread = spread_requests(state, round_count, copy_count, static_cast<int>(senders.size()));
       request_time = add_grace_period(now + state.round_duration);
       for (int index = 0; index < copy_count; ++index) {
-        const int sender_index = download.commit_request_count % spread.sender_count;
-        const Path& path = *senders[sender_index].path;
+        const Path& path = *senders[(download.commit_request_count) % senders.size()].path;
         // The job waits at the sender until the next request has arrived there.
         jobs.add_commit_job(now, path, download.get_segment(), request_time + path.get_rtt(),
-                            std::min(compute_request_copy_count(state, std::max(round_count, kCommitRoundCount)),
-                                     spread.get_request_copy_count(sender_index)));
+                            compute_request_copy_count(state, std::max(round_count, kCommitRoundCount)));
       }
     }
     next_time = std::min(next_time, request_time);

@@ -3,11 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <climits>
 #include <cmath>
 #include <span>
 
-#include "fetch/schedule/message_limit.h"
 #include "fetch/switch_backlog.h"
 
 namespace braidcast {
@@ -29,19 +27,6 @@ constexpr double kSaturatedBatchFraction = 0.3;
 constexpr Duration kMaxBatchDuration = 80ms;
 constexpr Duration kMaxLastBatchDuration = 280ms;
 constexpr Duration kMaxWaitDuration = 400ms;
-// For a batch that waits as long as that costs no round: the error of each later round, and the bursts that its answer
-// may wait for on the link.
-constexpr Duration kRoundMargin = 20ms;
-constexpr int kQueuedBurstCount = 2;
-// Within that margin, a batch still waits this long, so that consecutive bursts share one repair request.
-constexpr Duration kMinBatchDuration = 60ms;
-constexpr Duration kSpacingReserve = 100ms;  // Under runs of loss, the copies of a last round leave one by one.
-constexpr Duration kMaxSharedDeadlineGap = 800ms;
-// Each round that follows a lost request divides the probability of a skip by 100.
-constexpr double kRoundFailureProbability = 0.01;
-// A range has so many packets that its repair needs further rounds, and they get few copies.
-constexpr double kRangeRepairRoundCount = 2;
-constexpr int kMaxSpreadSenderCount = 3;  // Under a scarce budget. Each sender costs a message in the other direction.
 constexpr Duration kLinkWaitDuration = 70ms;  // In a shallow queue, a repair waits for a free period.
 // With less time left, a stall of the pool may take all further rounds, so a repair that has failed gets copies.
 constexpr Duration kStallReserve = 2100ms;
@@ -73,31 +58,12 @@ int compute_narrow_link_copy_count(const FetchState& state, int packet_count, do
   return std::max(static_cast<int>(copy_count), kNegligiblePacketCount / packet_count);
 }
 
-// Whether a job that ends before `time` could add to a repair request for `download`. Short segments share requests.
-bool may_lose_packets(const FetchState& state, const Download& download, TimePoint time) {
-  return std::ranges::any_of(state.paths, [&](const auto& path) {
-    return std::ranges::any_of(path->get_jobs(), [&](const PendingJob& job) {
-      return job.part_index != kCommitPartIndex && job.send_time + path->get_rtt() < time &&
-             std::chrono::abs(job.deadline - download.deadline) < kMaxSharedDeadlineGap;
-    });
-  });
-}
-
-TimePoint compute_due_time(const FetchState& state, const Download& download, TimePoint loss_time, TimePoint final_time,
-                           Duration transfer_duration) {
+TimePoint compute_due_time(const FetchState& state, const Download& download, TimePoint loss_time,
+                           TimePoint final_time) {
   const int round_count = std::clamp(state.compute_round_count(loss_time, download.deadline), 1, kSufficientRoundCount);
   // Later rounds may be longer than predicted, so half of the time that costs no round stays unused.
   const Duration spare_time = final_time - state.round_duration * (round_count - 1) - loss_time;
-  TimePoint due_time = loss_time + std::clamp<Duration>(spare_time / 2, 0ms, kMaxWaitDuration);
-  if (needs_fewer_messages(state)) {
-    const int burst_count = round_count > 1 ? kQueuedBurstCount : 1;
-    const Duration margin = transfer_duration + kRoundMargin * (round_count - 1) +
-                            kMaxIpPacketSize * (burst_count * kMaxBurstPacketCount) / state.link.get_pacing_rate() +
-                            (has_loss_runs(state) ? kSpacingReserve : 0ms);
-    const Duration wait_duration = std::max(spare_time - margin, std::min(spare_time, kMinBatchDuration));
-    due_time = loss_time + std::clamp<Duration>(wait_duration, 0ms, std::max(kMaxWaitDuration, state.round_duration));
-    if (!may_lose_packets(state, download, due_time)) return loss_time;
-  }
+  const TimePoint due_time = loss_time + std::clamp<Duration>(spare_time / 2, 0ms, kMaxWaitDuration);
   // After an outage, a poll and a request take a round each.
   const TimePoint reserve_time = download.deadline - kOutageDuration - 2 * state.round_duration;
   const TimePoint ingest_end_time = download.ingest_time + state.subscription.profile.get_segment_duration();
@@ -114,32 +80,7 @@ int compute_cpu_copy_limit(const FetchState& state, int round_count, bool is_req
   return round_count == 2 ? kCpuBacklogCopyCount : 1;
 }
 
-// How many messages the budget affords for a request whose loss leaves `spare_round_count` rounds.
-int count_affordable_messages(const FetchState& state, double spare_round_count) {
-  if (!needs_fewer_messages(state)) return INT_MAX;
-  const double skip_probability = std::pow(kRoundFailureProbability, spare_round_count);
-  // Even a clean path may fail, because its sender may die.
-  const double loss = std::clamp(state.link.get_loss(), 0.01, kMaxRandomLoss);
-  const double run_loss = has_loss_runs(state) ? std::min(state.link.get_run_loss(), 0.9) : loss;
-  const double excess = std::log(skip_probability * loss / state.message_budget.get_acceptable_risk());
-  return 1 + static_cast<int>(std::ceil(std::max(excess, 0.0) / -std::log(run_loss)));
-}
-
 }  // namespace
-
-bool has_loss_runs(const FetchState& state) { return state.link.get_run_loss() > state.link.get_loss(); }
-
-RequestSpread spread_requests(const FetchState& state, int round_count, int copy_count, int sender_count) {
-  const int request_copy_count = compute_request_copy_count(state, round_count);
-  // In a last round, the loss of one request also takes copies that the other senders' do not make up for.
-  const double spare_round_count = round_count <= 1 ? -0.5 : std::min(round_count - 1, kScarceRoundCount);
-  const int message_count = count_affordable_messages(state, spare_round_count);
-  // The packets that the first sender has lost go to a further one.
-  if (message_count >= std::min(copy_count + 1, sender_count) * request_copy_count)
-    return {sender_count, sender_count * request_copy_count};
-  sender_count = std::min({copy_count, message_count, sender_count, kMaxSpreadSenderCount});
-  return {sender_count, std::min(message_count, sender_count * request_copy_count)};
-}
 
 bool has_cpu_backlog(const FetchState& state) {
   return (state.pool_delay > 0ms && state.is_pool_saturated()) || state.host.is_saturated();
@@ -179,11 +120,9 @@ int compute_request_copy_count(const FetchState& state, int round_count) {
 }
 
 int compute_range_request_copy_count(const FetchState& state, int round_count, bool is_link_scarce) {
-  const int effective_count = is_link_scarce ? std::min(round_count, kScarceRoundCount) : round_count;
-  const int copy_count = compute_request_copy_count(state, effective_count);
-  const double spare_round_count = std::min(effective_count - 1, kScarceRoundCount) - kRangeRepairRoundCount;
-  return std::min(round_count <= kScarceRoundCount && copy_count > 1 ? copy_count + 2 : copy_count,
-                  count_affordable_messages(state, std::max(spare_round_count, 0.0)));
+  const int copy_count =
+      compute_request_copy_count(state, is_link_scarce ? std::min(round_count, kScarceRoundCount) : round_count);
+  return round_count <= kScarceRoundCount && copy_count > 1 ? copy_count + 2 : copy_count;
 }
 
 PacketMask filter_repairs(const FetchState& state, const PartDownload& part, PacketMask packets, const Path& path) {
@@ -249,21 +188,17 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
   }
   const bool is_required = state.subscription.backlog_cutoff.is_required(download);
   batch.max_copy_count = std::min(batch.max_copy_count, compute_cpu_copy_limit(state, batch.round_count, is_required));
-  const Duration copy_duration = kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate();
-  const int copy_count = std::min(
-      compute_repair_copy_count(state.link.get_loss(), batch.round_count, has_failed_repair), batch.max_copy_count);
   batch.due_time =
-      std::min(final_time, compute_due_time(state, download, std::min(download.loss_time, now), final_time,
-                                            std::max<Duration>(copy_duration * copy_count - kTimerMargin / 2, 0ms)));
-  const bool saves_messages = needs_fewer_messages(state);
-  if (copy_duration > kTimerMargin / 2 && batch.round_count <= kScarceRoundCount && !saves_messages)
+      std::min(final_time, compute_due_time(state, download, std::min(download.loss_time, now), final_time));
+  if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > kTimerMargin / 2 &&
+      batch.round_count <= kScarceRoundCount)
     batch.due_time = now;
   const bool has_spare_capacity =
       !is_saturated && state.link.get_pacing_rate() > state.subscription.profile.get_rate() * 2;
   // A short live delay outlasts no stall anyway.
   const bool is_old = now - download.ingest_time > state.subscription.profile.get_segment_duration() * 7 / 4;
   if (has_failed_repair && is_old && batch.round_count >= kScarceRoundCount &&
-      download.deadline - now < kStallReserve && has_spare_capacity && !saves_messages) {
+      download.deadline - now < kStallReserve && has_spare_capacity) {
     batch.min_repeated_copy_count = download.deadline - now < kStallReserve * 3 / 4 ? 3 : 2;
     batch.due_time = now;
   }
