@@ -1,7 +1,7 @@
 # The message budget
 
-**This design is not in the product yet.** It fails `OverstatedCapTest.SeedersFollowAFallOfTheirLinksRates`, with a `recovery` violation. That test passes if the tight rate begins at seven rounds instead of six, but
-`OverloadTest.DoesNotCollapseAfterTheWholePoolRestarts` then has 101 late skips, against a limit of 100. Counting the rounds at the shortest round trip did not fix it. The cause was not traced.
+**This design is not in the product.** Commit 071b21ef has its code, tests and documentation, and the next commit reverts it, because [four fault tests fail with it](#why-it-was-reverted).
+`KnownIssueTest.LongRoundTripMultipliesMessages` shows the open bug. The sections up to [the second version](#the-second-version) describe the first one.
 
 ## Problem
 
@@ -86,4 +86,51 @@ Simulated, with 12 to 30 viewers. Unless stated, the link has 900 ms and 10% los
 - **WebSocket** is within 1.12 times without loss. At 2% loss and 900 ms it sends 3.7 times and receives 4.4 times the messages. The scheduler's copies and cancellations are the likely cause; that was not traced.
 - **One round.** Pending packets are then requested again, and late ones count as loss, which raises the model. A clean link with 1.3 s and a delay of 3 s had 3.3 times the requests.
 
-`message_bound_test.cpp` has the property test, and expected failures for the last two. No threshold of the repair policy was deleted: they still give the copies that a request wants, and the budget only lowers them.
+In that commit, `message_bound_test.cpp` has the property test, and expected failures for the last two. No threshold of the repair policy was deleted: they still give the copies that a request wants, and the budget only lowers them.
+
+## The second version
+
+A trace of each repair before a skip, at 900 ms and 10% loss, showed why the first version skipped more. Ranges take about 10.5 of the 14 requests a second, and the bucket stays near its reserve. There the price rose tenfold with
+every six messages, so a last round that followed a segment's ranges often got one or two messages. On a link of 14 Mbit/s, bursts also end 20 ms apart, and near the end of a round each of them caused its own repair request.
+
+All figures are simulated, with one seed for each row, and with the changes for [pauses of the publication](publication-pauses.md) applied. The counts are small, so only the last row is clearly more than noise.
+
+| change | skips on links of 12 to 100 Mbit/s | skips at 14 Mbit/s | segments |
+| --- | --- | --- | --- |
+| A batch that is too late for every sender no longer sends the batches of later segments early | 9 to 10 | 37 to 47 | 4,394 |
+| A batch waits at least 60 ms, if that costs no round | 10 to 4 | 47 to 37 | 4,394 |
+| A lost range is priced as 2 rounds worse than a lost repair, instead of 1.5 | 4 to 5 | 37 to 21 | 4,394 |
+| The price changes by four powers of ten over most of the bucket instead of 14, and the reserve is 10% instead of 30% | not measured | 16 to 4 | 1,527 |
+
+| what failed | result at 14 Mbit/s |
+| --- | --- |
+| A last round may spend the reserve, down to a risk of 1e-3 or 1e-4 | 55 and 155 skips instead of 37, of 4,394 |
+| Three copies of the packets in the last round but one, in the same messages | 38 skips instead of 37, and 44% overhead instead of 37%. With 140 ms of the link for them instead of 80, 22 skips and 47%. |
+| Still more copies for ranges | 33 and 66 skips instead of 21 |
+| A bucket of 16 s | 6 skips instead of 4, of 1,527 |
+
+The committed version on fresh seeds (9301 to 9303), with 20 viewers for 100 s at 900 ms and 10% loss, without the budget and with it. Skips exclude `not_started`, and are of 5,784 segments.
+
+| link | requests a second at 100 ms (seed 91) | requests a second | skips | overhead |
+| --- | --- | --- | --- | --- |
+| 12 to 100 Mbit/s | 8.6 | 133, 13.9 | 4, **7** | 26%, 33% |
+| 14 Mbit/s | 6.6 | 145, **14.0** | 8, **20** | 28%, 35% |
+
+So it still skips more, and at 14 Mbit/s it sends 2.1 times the reference. The next saving must come from the ranges: four requests with 2.5 copies each. One request that carries the jobs of two segments would protect both, but the viewer predicts only one.
+
+## Why it was reverted
+
+The first version failed `OverstatedCapTest.SeedersFollowAFallOfTheirLinksRates`. In a trace of that failure, the viewer's bucket was full and it used none of the savings. After half of the seeders' uplinks had fallen to 2 Mbit/s, it took that
+rate for its own link's, and gave up whole segments. That scenario has a violation on 1 of 16 seeds with the budget, and on 1 of 16 without it. The second version passes the test, but does not fix that cause.
+
+These tests fail with the second version. None was traced, and the run omitted `media_test` and three other tests.
+
+| test | failure |
+| --- | --- |
+| `PacedLinkTest.ShortQueueIsPacedAtALiveDelayOfThreeSeconds` | 1 skip of 323 after a seeder's failure, at 5.9 Mbit/s and 300 ms |
+| `PacedLinkTest.PartsAreRequestedBeforeTheirAnnouncementAtALiveDelayOfTwoSeconds` | 2 skips of 333, at 6.3 Mbit/s and 250 ms |
+| `SpareCpuTest.FaultCostsNoSkip/TwoRestarts` | 1 skip |
+| `CongestedSeederTest.LostHeartbeatsDoNotLowerTheQuorum` | With seed 2, a segment is published with 3 holders instead of 4. The budget changes only viewers, so their timing probably exposes a bug of the servers. |
+
+The first two links are below twice the stream's rate, so turning the savings off there may fix them; that was not run. The commit's own expected failure for a single round no longer fails.
+The changing links, the measured traces, `low_delay_worst_link` and the real processes were run only with the first version.
