@@ -40,3 +40,18 @@ None has been reproduced or traced. Each was seen once unless stated.
 - Reusing a publisher's address for another stream logs a false "wrong key".
 - With a revocation file of 21 MB, each revocation costs 12 times as much CPU time as in 0.4.0 (measured, from the check of the whole file).
 - A simulated split [played a segment 78 ms late](bugs/probes-paused-a-restoration.md), much as three viewers [did on test day](where-the-time-goes.md).
+
+## The changes for bounded work
+
+Two testers tried these changes on real processes for half an hour each. They found two regressions, which are fixed: [a backoff that outlasted its shortage](bugs/starved-viewer-collapse.md) at a low live delay, and
+[a page that paused itself](bugs/open-gop-loses-pictures-before-a-gap.md). They also found [an older bug](bugs/repeated-outages-throttle-chromium.md), which is open. Nobody tried preroll and switches in a pool that is short of CPU time.
+
+These leads are not traced:
+
+- With a trial change of the viewers alone, one seed of `LostHeartbeatsDoNotLowerTheQuorum` published a segment with 3 holders instead of 4 ([message-budget.md](message-budget.md)). The servers probably have that fault without the change.
+- When many seeders' uplinks fall to 2 Mbit/s, a viewer can take that rate for its own link's, and give up whole segments (simulated).
+- One run of `load --browser chromium` skipped 28% while builds filled its cores. It was not repeated on idle ones.
+- When a second site died 9 s after the first had returned, one of eight Chromium tabs skipped a segment. The earlier build was worse.
+- By reading: `SiteMonitor::check_sites` may never remove a silent site whose round trip is over 35 ms longer than an active site's.
+- By reading: two quick changes of the audio track may repeat a picture.
+- Chromium raised element errors, and recovered, when it joined a stream with open GOPs in its first seconds. The earlier build does too.

@@ -372,3 +372,18 @@ The author of each fix listed the existing tests and checkers that it changed. A
 | `FileAfterALiveFeedPlaysWholeBehindAnUnknownGap` is renamed and expects 21 s instead of 24 s. `FileIsNotSearchedForALiveFeed` is renamed, and its commit is of a later run. | The 24 s included the repeat that is now fixed. |
 | The fixtures of cpu_estimator_test.cpp and link_change_test.cpp take one more parameter. | Its default is the former value. |
 | `RestoresFromAHolderWhoseLossyLinkCarriesATenthOfItsCap` is unchanged, and failed by 5 ms during the round. | The product [was changed](bugs/probes-paused-a-restoration.md), but the gain is within the noise, so the test passes partly by its seed. 2 of 48 seeds fail. |
+
+## The changes for bounded work
+
+Two testers who had not written them read every changed test from 38a0f955 to 955d810e. None lost strictness.
+
+| what changed | verdict |
+| --- | --- |
+| Six waits of browser tests read a time range in one script. | As strict. An empty range now waits instead of throwing. |
+| The open-GOP test requires two more frames. B106's simulation has a tighter limit. Two expected failures of WebSocket pass with the same limits. | Stricter. |
+| `FollowsTheKeyUpdatesOfThePeer` waits 2 s between key updates instead of 1 s. | Accepted. The wait is the test client's three probe timeouts, which the longer ACK delay lengthens. |
+| QUIC tests and a fuzzer run all deferred handshakes at once. | As strict, but the flood test covers neither the handshake budget nor a full queue. |
+| Two tests of `lab --hosts` were deleted with their code. | No loss. That code made test day easier. |
+
+Two new tests were loosened by their authors before they settled, and have no separate verdict. `RetransmissionsOfANearLinkDoNotPassForAQueue` permits 3 skips of 384 instead of none; it has 1 with its fix and 5 without.
+`SwitchFetchesNoPrerollFromSendersThatAreShortOfCpuTime` counts viewers instead of comparing medians, and that form was not run without its fix.
