@@ -20,6 +20,7 @@ Reports were late because an iteration took over a second.
 
 `HostDelayMonitor` measures how late the fetcher's timeouts run, so every driver has the control without any change. `HostOverloadControl` makes a viewer back off when it could not complete its next segment.
 [overload.md](../../docs/overload.md#a-viewers-own-machine) has the rules. The simulator tests are `HostOverloadTest`, whose viewers share a modelled event loop, and `RepeatedPauseTest`.
+[A later fix](backoff-outlasts-a-cpu-shortage.md) bounds the backoff at low live delays.
 
 Each row adds to the one above. Real figures are single runs of 200 viewers with the software network, on a busy machine whose speed varied, so only large differences count.
 
