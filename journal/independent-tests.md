@@ -43,7 +43,7 @@ None has been reproduced or traced. Each was seen once unless stated.
 
 ## The changes for bounded work
 
-Two testers tried these changes on real processes for half an hour each. They found two regressions, which are fixed: [a backoff that outlasted its shortage](bugs/starved-viewer-collapse.md) at a low live delay, and
+Two testers tried these changes on real processes for half an hour each. They found two regressions, which are fixed: [a backoff that outlasted its shortage](bugs/backoff-outlasts-a-cpu-shortage.md) at a low live delay, and
 [a page that paused itself](bugs/open-gop-loses-pictures-before-a-gap.md). They also found [an older bug](bugs/repeated-outages-throttle-chromium.md), which is open. Nobody tried preroll and switches in a pool that is short of CPU time.
 
 These leads are not traced:
