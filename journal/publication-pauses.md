@@ -1,6 +1,6 @@
 # Messages in a pause of the publication
 
-**This change is not in the product**, because [two fault tests fail with it](#why-it-was-not-merged). All figures are simulated, unless stated. A message is any datagram between a viewer and a seeder except a media packet, so a burst counts once.
+All figures are simulated, unless stated. A message is any datagram between a viewer and a seeder except a media packet, so a burst counts once.
 
 ## Problem
 
@@ -23,7 +23,7 @@ The last one was unexpected. A successor keeps its predecessor's ingest times, a
 
 ## Design
 
-`Subscription::is_idle` is the one state: no media has arrived for two parts, the commit is overdue, and no backlog explains that. An idle viewer polls one sender at a time, sends each waiting job once, together with its commit job and the previous cancellations, and doubles the intervals of its probes.
+`Subscription::is_idle` is the one state: no media has arrived for two parts, the commit is overdue, and no backlog explains that. [The manual](../docs/fetching.md#pauses-of-the-publication) lists what follows from it.
 
 The single poll leaves one round trip and a timeout margin before all senders would be polled, so an outage of the link or the pool is noticed as early as before. One sender that dies in a pause is noticed within about 1 s
 while jobs wait, and 1.8 s otherwise, instead of 0.5 s. When media is due from it, its job times out as it always did.
@@ -52,8 +52,11 @@ Several of these gains were then given back, because they cost skips elsewhere:
 | No announcements until two parts are overdue | With segments of 250 ms, 17 skips in six runs with seeder kills against 0 | An overdue commit always asks for them. |
 | No announcements while bursts arrive | After two stalls of a busy pool, `recovery` violations in five of six runs against none. A Status is all that a sender with a CPU backlog sends. | The same |
 | Any silence is idle, and a seeder always limits its announcements of parts | Five tests without a pause failed with their fixed seeds, such as a pool's restart and a nearly full pool. Over 60 seeds the latter skipped in 13 runs against 11, so that may be chance. | Only an overdue commit without a backlog is idle, and a seeder limits them only while a commit is overdue. A stream's first segment is therefore announced as before. |
+| A viewer of busy seeders is idle as early as any other | `BusyPoolTest.FaultOfAllSeedersBreaksNoPromise` failed in `RestartOnASharedCore` with one of eight seeds, and in `LongStallOnASharedCore` with three. Probably, seeders that resume answer before they have the backlog, which looks like a pause. | See the next row. |
+| Such a viewer is idle after 3 s without media, and a restarted seeder takes its restored commits for overdue | `SpareCpuTest`'s `TwoRestarts` skipped one segment, which may be chance: with and without the change, it skips in two of six seeds. After a stall of 5 s, `ViewerThatResumesAtOneSenderKeepsItsPriority` had four `recovery` violations with one of four seeds. | A viewer is never idle while its pool reports a delay, and the silence counts from the end of whatever explained it. A commit from before a seeder's start is not overdue. The three were not measured separately. |
+| A Status without media postpones the probe of another site | Not measured. It conflicted with the later fixes for the loss of a site. | Dropped, so the last column above includes a gain that the final version lacks. |
 
-`PublicationPauseTest` measures the final version, as messages in both directions over those of steady play:
+`PublicationPauseTest` measured the version before the last row, and its limits hold for the final one. The figures are messages in both directions over those of steady play:
 
 | pause | seconds | ratio |
 | --- | --- | --- |
@@ -85,7 +88,10 @@ On fresh seeds, before and with a version shortly before the final one: `changin
 
 In `large_pool_86_percent` with seed 5711, where a site fails together with the publishers, the peak was still 19.5 messages to seeders for each viewer-second, against about 25 with other seeds of 0.4.0. That run had the first fixes for the site's loss too, and skipped 7 of 396,217 segments.
 
-## Why it was not merged
+The final version, on fresh seeds, skipped 0 of 234,749 segments in 60 scenarios of `changing_links_search.py`, and 0 of 398,449 in `large_pool_86_percent` with seed 9131. Neither had a violation. The pool's peak of messages was not measured again.
 
-`BusyPoolTest.FaultOfAllSeedersBreaksNoPromise` fails in two cases: `RestartOnASharedCore` with one of eight seeds, and `LongStallOnASharedCore` with three. The probable cause is that seeders which resume answer before they
-have the backlog, which a viewer takes for a pause. The next step is that a viewer of busy seeders becomes idle only after 3 s. The changes for a takeover and for a later feed do not use the idle state, and could be merged alone.
+**The peak after the loss of a site remains.** `PublicationPausePeakTest` is its expected failure: the worst second has 4.9 times the messages of steady play without the change, and had 4.8 times with the version before the last row of the table of costs.
+Without the change, the cases of `PublicationPauseTest` have ratios of 1.40, 1.24, 2.22, 2.99, 1.75 and 0.98, in the order of their table.
+A long pause in a pool that keeps reporting a delay costs as many messages as before, because its viewers are never idle.
+
+On real processes, viewers of 0.4.0 and of the final version played byte-identical output through a takeover by a feed that is 250 ms later, from servers of either version (one run each, four viewers).

@@ -32,7 +32,8 @@ bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, 
   for (auto& path : paths) {
     if (state_.subscription.newest_epoch == 0 || !path->is_open()) continue;
     const bool is_behind = path->get_status().clock.epoch < epoch;
-    if (is_behind && (is_first_record || is_admitted)) path->get_liveness().schedule_poll();
+    // A seeder announces a new epoch to all of its viewers.
+    if (is_behind && (is_first_record || is_admitted)) path->get_liveness().await_status(now + kEpochSpreadDuration);
     // It may have failed with its publisher's site, and nothing was due from it since.
     if (is_admitted) path->set_lagging(is_behind);
   }

@@ -7,10 +7,20 @@
 namespace braidcast {
 namespace {
 
+constexpr Duration kMaxCancellationDelay = 120ms;  // The ranges of a segment are requested within this time.
+
+bool is_void(const FetchState& state, const PendingJob& job) {
+  return find_download(state.subscription.downloads, job.segment)->get_known_time(job.part_index) == kNever;
+}
+
+// Such a job waits for a part that will not come, so its cancellation is not worth a request of its own.
+bool is_superseded(const FetchState& state, const PendingJob& job) {
+  return job.segment < state.subscription.newest_epoch && is_void(state, job);
+}
+
 // A takeover or a split cancels a second of jobs that wait for their parts, just before the viewer must catch up.
 void refund_void_job(const FetchState& state, Path& path, const PendingJob& job) {
-  if (find_download(state.subscription.downloads, job.segment)->get_known_time(job.part_index) == kNever)
-    path.refund_job(job);
+  if (is_void(state, job)) path.refund_job(job);
 }
 
 // Whether the packets that are marked as pending are those of the jobs. Any other would never be requested again.
@@ -76,6 +86,11 @@ void JobTable::set_abandonment(SegmentNumber segment, std::optional<SkipReason> 
 void JobTable::release_jobs(Path& path) {
   has_ended_jobs_ = has_ended_jobs_ || !path.get_jobs().empty();
   for (const PendingJob& job : path.get_jobs()) refund_void_job(state_, path, job);
+  std::erase_if(path.get_jobs(), [&](const PendingJob& job) {
+    if (!is_superseded(state_, job)) return false;
+    path.cancel_job(job);
+    return true;
+  });
   path.cancel_jobs([](const PendingJob&) { return true; });
 }
 
@@ -90,11 +105,21 @@ void JobTable::release_unanswered_jobs(TimePoint now, Path& path) {
   });
 }
 
-void JobTable::cancel_parts(SegmentNumber segment, int first_part_index) {
+void JobTable::cancel_parts(TimePoint now, SegmentNumber segment, int first_part_index) {
+  const auto is_canceled = [&](const PendingJob& job) {
+    return job.segment == segment && job.part_index >= first_part_index && job.part_index != kCommitPartIndex;
+  };
   for (auto& path : paths_) {
+    // In a pause the jobs move to the next segment, and the request for that carries their cancellations.
+    std::erase_if(path->get_jobs(), [&](const PendingJob& job) {
+      if (!state_.subscription.is_idle(now) || !is_canceled(job) || !is_void(state_, job)) return false;
+      path->refund_job(job);
+      path->cancel_job(job);
+      path->get_liveness().await_status(now + kMaxCancellationDelay);
+      return true;
+    });
     path->cancel_jobs([&](const PendingJob& job) {
-      if (job.segment != segment || job.part_index < first_part_index || job.part_index == kCommitPartIndex)
-        return false;
+      if (!is_canceled(job)) return false;
       refund_void_job(state_, *path, job);
       return true;
     });
@@ -110,7 +135,7 @@ bool JobTable::drop_jobs(TimePoint now, SegmentNumber segment, const JobMonitor&
       refund_void_job(state_, *path, job);
       if (monitor.is_cancelable(now, *path, job)) {
         path->cancel_job(job);
-        path->schedule_request();
+        if (!is_superseded(state_, job)) path->schedule_request();
         has_canceled_jobs = true;
       }
       return true;

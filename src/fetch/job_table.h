@@ -34,7 +34,7 @@ class JobTable {
     });
   }
   // Cancels the jobs for the parts of `segment` from `first_part_index` on.
-  void cancel_parts(SegmentNumber segment, int first_part_index);
+  void cancel_parts(TimePoint now, SegmentNumber segment, int first_part_index);
   // Removes the jobs for `segment`, and returns whether a sender must be told.
   bool drop_jobs(TimePoint now, SegmentNumber segment, const JobMonitor& monitor);
 

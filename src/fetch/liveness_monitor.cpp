@@ -16,6 +16,7 @@ TimePoint LivenessMonitor::compute_poll_time(Duration rtt, bool is_open, bool is
            (is_suspected_ ? 0ms : scale_duration(rtt, intervals_.silence_fraction));
   }
   if (is_suspected_ || !is_open) return kDistantPast;
+  if (status_due_time_ != kNever) return status_due_time_;
   // The sender closes an idle connection, so a request that it has not acknowledged does not count.
   const TimePoint unconfirmed_time = acknowledged_request_time_ + intervals_.keep_alive + rtt + intervals_.max_retry;
   return std::min(last_send_time_ + (is_lagging ? intervals_.max_retry : intervals_.keep_alive),
@@ -31,6 +32,7 @@ void LivenessMonitor::record_send(TimePoint now, bool needs_answer) {
 void LivenessMonitor::record_receipt(TimePoint now) {
   last_receive_time_ = now;
   unanswered_time_ = kNever;
+  status_due_time_ = kNever;
   silent_packet_count_ = 0;
   lost_request_sequence_ = 0;
   is_suspected_ = false;

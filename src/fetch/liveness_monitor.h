@@ -47,6 +47,8 @@ class LivenessMonitor {
   void record_overtaken_job(TimePoint now) { overtaking_time_ = now; }
   // Asks for a Status now, or repeats the Hello.
   void schedule_poll() { needs_poll_ = true; }
+  // The sender should send a Status by itself. It is polled at `time` unless it has been heard.
+  void await_status(TimePoint time) { status_due_time_ = std::min(status_due_time_, time); }
 
  private:
   PollIntervals intervals_;
@@ -55,6 +57,7 @@ class LivenessMonitor {
   TimePoint unanswered_time_ = kNever;
   TimePoint acknowledged_request_time_ = kDistantPast;
   TimePoint overtaking_time_ = kDistantPast;
+  TimePoint status_due_time_ = kNever;
   Duration answer_delay_{};
   int silent_packet_count_ = 0;
   std::uint32_t lost_request_sequence_ = 0;

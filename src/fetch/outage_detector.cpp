@@ -29,6 +29,24 @@ TimePoint find_first_due_time(const FetchState& state) {
   return time;
 }
 
+// Once a sender has answered in a pause of the publication, one answer at a time shows that the home link and the pool
+// work. It is requested so early that all senders are still polled at `poll_time` if it fails. Returns when to call
+// again.
+TimePoint poll_one_sender(TimePoint now, const FetchState& state, Paths& paths, TimePoint poll_time) {
+  const auto get_priority = [](const auto& path) {
+    return std::pair(path->get_unanswered_time() != kNever, path->get_last_receive_time());
+  };
+  Path& path = **std::ranges::min_element(paths, {}, get_priority);
+  const TimePoint time = poll_time - path.get_rtt() - path.get_estimates().get_timeout_margin();
+  if (now < time) return time;
+  const auto is_pending = [&](const auto& other) {
+    return other->get_unanswered_time() != kNever && other->get_unanswered_time() >= time;
+  };
+  if (path.get_unanswered_time() == kNever && std::ranges::none_of(state.paths, is_pending))
+    path.get_liveness().schedule_poll();
+  return kNever;
+}
+
 }  // namespace
 
 TimePoint OutageDetector::check_senders(TimePoint now, const FetchState& state, Paths& paths) {
@@ -47,6 +65,8 @@ TimePoint OutageDetector::check_senders(TimePoint now, const FetchState& state, 
   const TimePoint poll_time =
       std::max(find_first_due_time(state) + kPartMargin, receive_time + kMaxSilence) + state.pool_delay;
   TimePoint next_time = now < poll_time ? poll_time : kNever;
+  if (now < poll_time && receive_time > state.subscription.idle_time)
+    next_time = std::min(next_time, poll_one_sender(now, state, paths, poll_time));
   for (auto& path : paths) {
     if (path->is_suspected()) continue;
     const TimePoint answer_time = std::min(path->get_unanswered_time(), now) + path->get_rtt() + state.pool_delay;

@@ -1,13 +1,25 @@
 #include "fetch/stream_profile.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace braidcast {
 namespace {
 
 constexpr double kMedianTolerance = 0.97;  // Within it, the median differs from the mean only by noise.
+// Above the jitter of an encoder's output, and below the progress of a publisher that catches up.
+constexpr Duration kFeedLagTolerance = 100ms;
 
 }  // namespace
+
+// The lag is part of each commit's delay. That of a backlog falls from one commit to the next.
+void StreamProfile::update_feed_lag(const Commit& commit) {
+  const Duration previous_delay = std::exchange(commit_delay_, commit.commit_delay);
+  const bool is_lasting = std::exchange(epoch_, commit.descriptor.epoch) == commit.descriptor.epoch &&
+                          commit.descriptor.previous_epoch_last_segment != 0 &&
+                          std::chrono::abs(commit_delay_ - previous_delay) < kFeedLagTolerance;
+  feed_lag_ = is_lasting ? std::min(commit_delay_, previous_delay) : 0ms;
+}
 
 void StreamProfile::add_commit(const Commit& commit) {
   if (commit.history.ended_timeline > ended_timeline_) {
@@ -15,6 +27,7 @@ void StreamProfile::add_commit(const Commit& commit) {
     sample_count_ = 0;
     held_rate_ = {};
   }
+  update_feed_lag(commit);
   // A segment that was ingested in one piece says nothing about the stream's rate.
   const Duration target_duration = commit.descriptor.target_duration;
   samples_[sample_count_++ % kSampleCount] = {

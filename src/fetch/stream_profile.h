@@ -22,11 +22,15 @@ class StreamProfile {
   [[nodiscard]] int get_mean_packet_count() const {
     return static_cast<int>(rate_ * segment_duration_ / kMaxIpPacketSize) + 1;
   }
+  // How much later than their signed ingest times the segments of `epoch` reach their publisher. A successor whose feed
+  // is later keeps its predecessor's times.
+  [[nodiscard]] Duration get_feed_lag(SegmentNumber epoch) const { return epoch == epoch_ ? feed_lag_ : 0ms; }
   // A packet count that the next segment is unlikely to exceed.
   [[nodiscard]] int get_high_packet_count() const { return high_packet_count_; }
   // With no new part for this long, the publisher has stalled. The margin covers a lost request.
-  [[nodiscard]] Duration get_part_timeout() const {
-    return 2 * (segment_duration_ * kPacketsPerPart / get_mean_packet_count()) + kStallMargin;
+  [[nodiscard]] Duration get_part_timeout() const { return 2 * get_part_duration() + kStallMargin; }
+  [[nodiscard]] Duration get_part_duration() const {
+    return segment_duration_ * kPacketsPerPart / get_mean_packet_count();
   }
 
  private:
@@ -39,6 +43,11 @@ class StreamProfile {
     Duration duration{};
   };
 
+  void update_feed_lag(const Commit& commit);
+
+  SegmentNumber epoch_ = 0;  // With `commit_delay_`, of the newest commit.
+  Duration commit_delay_{};
+  Duration feed_lag_{};
   std::array<Sample, kSampleCount> samples_{};
   std::int64_t sample_count_ = 0;
   SegmentNumber ended_timeline_ = 0;  // Identifies the stream of the samples by its predecessor.

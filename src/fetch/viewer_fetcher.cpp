@@ -12,8 +12,9 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kDeadlineTolerance = 100ms;  // More than the clock estimate usually moves.
-// Without bursts there is no Status to carry the next commit, so the senders are asked to announce it.
-constexpr Duration kIdleDuration = 1500ms;
+// The bounds of the time without media after which the subscription is idle.
+constexpr Duration kMinIdleDuration = 400ms;
+constexpr Duration kMaxIdleDuration = 1500ms;
 // A seeder that is several hops from the publisher has a part this long after the first.
 constexpr Duration kMaxReplicationDelay = 400ms;
 // A playing viewer's requests are its only keep-alives, and its polls back off so that a stalled pool can recover.
@@ -48,6 +49,31 @@ void mark_announced_part(TimePoint now, FetchState& state, const Path& path) {
       state.compute_round_count(now, download->deadline) > kScarceRoundCount + 1)
     return;
   download->mark_known(now, edge.part_index);
+}
+
+// Returns kNever while a backlog, a refusal, a reconnection or a stall of the pool could explain the silence. Seeders
+// that resume answer before they have the backlog, so the silence counts from the end of that condition.
+TimePoint compute_idle_time(TimePoint now, const FetchState& state, TimePoint progress_time) {
+  const Duration idle_duration =
+      std::clamp(2 * state.subscription.profile.get_part_duration(), kMinIdleDuration, kMaxIdleDuration);
+  const auto is_limited = [](const auto& path) {
+    return path->is_saturated() || path->get_backlog() > kMinBacklog ||
+           (path->is_open() && path->get_usable_rate() <= DataRate{});
+  };
+  const auto is_answering = [](const auto& path) { return path->is_open() && !path->is_suspected(); };
+  const bool is_explained = state.pool_delay > 0ms || std::ranges::any_of(state.paths, is_limited) ||
+                            2 * std::ranges::count_if(state.paths, is_answering) <= std::ssize(state.paths);
+  if (!state.subscription.has_played || is_explained) return kNever;
+  const TimePoint previous_time = state.subscription.idle_time;
+  return std::max(progress_time + idle_duration, previous_time == kNever ? now + idle_duration : previous_time);
+}
+
+bool has_job_below_edge(const Path& path) {
+  const Edge& edge = path.get_status().edge;
+  return std::ranges::any_of(path.get_jobs(), [&](const PendingJob& job) {
+    const int last_part_index = job.part_index + (job.awaits_next_part ? 1 : 0);
+    return std::pair(job.segment, last_part_index) <= std::pair<SegmentNumber, int>(edge.segment, edge.part_index);
+  });
 }
 
 // Counts are lost with their connection. Receive times would not do, since a suspended viewer reads old datagrams.
@@ -95,7 +121,9 @@ void ViewerFetcher::schedule_segment(TimePoint now, SegmentNumber segment, TimeP
     if (std::chrono::abs(deadline - download->deadline) > kDeadlineTolerance) schedule_timeout(now);
   }
   add_segment(now, segment, deadline);
-  find_download(state_.subscription.downloads, segment)->ingest_time = ingest_time;
+  const SegmentNumber epoch = state_.subscription.newest_epoch;
+  find_download(state_.subscription.downloads, segment)->ingest_time =
+      ingest_time + (segment >= epoch ? state_.subscription.profile.get_feed_lag(epoch) : 0ms);
 }
 
 void ViewerFetcher::remove_segment(TimePoint now, SegmentNumber segment) {
@@ -237,6 +265,7 @@ JobMonitor& ViewerFetcher::get_job_monitor() {
 
 void ViewerFetcher::update_jobs(TimePoint now) {
   is_playing_ = is_playing_ || has_granted_stream(state_);
+  state_.subscription.idle_time = std::max(compute_idle_time(now, state_, get_progress_time()), get_commit_due_time());
   schedule_timeout(outage_detector_.check_senders(now, state_, state_.paths));
   if (state_.senders.empty() && std::ranges::any_of(state_.paths, &Path::is_reliable)) update_senders();
   schedule_timeout(state_.overload_control.update_backoff(now, state_));
@@ -267,10 +296,13 @@ void ViewerFetcher::update_reliable_jobs(TimePoint now) {
 }
 
 void ViewerFetcher::send_requests(TimePoint now) {
-  // While commits are overdue, only announcements show the segments that can be fetched ahead of them. Without any
-  // sender, the home link is the likelier cause.
-  const TimePoint announcement_time =
-      state_.senders.empty() ? kNever : std::min(get_last_packet_time() + kIdleDuration, get_commit_due_time());
+  // While commits are overdue, only announcements show the segments that can be fetched ahead of them. A successor's
+  // epoch is itself one. Without any sender, the home link is the likelier cause.
+  const TimePoint overdue_time = std::min(get_last_packet_time() + kMaxIdleDuration, get_commit_due_time());
+  const TimePoint successor_time =
+      state_.subscription.has_played ? epoch_time_ + state_.subscription.profile.get_segment_duration() : kDistantPast;
+  const TimePoint announcement_time = state_.senders.empty() ? kNever : std::max(overdue_time, successor_time);
+  const bool is_idle = state_.subscription.is_idle(now) && !state_.senders.empty();
   // A viewer that omits a segment gets no burst that would show it the next one.
   const bool omits_segment =
       state_.has_reliable_senders && std::ranges::any_of(state_.subscription.downloads, &Download::is_abandoned);
@@ -282,8 +314,8 @@ void ViewerFetcher::send_requests(TimePoint now) {
   const bool has_exact_timing = !state_.has_reliable_senders && state_.link.has_shallow_queue();
   // After the end of the stream, silence is no stall, and a throttle would cost the last segment its repair rounds.
   const bool has_ended = !get_recent_commits().empty() && get_recent_commits().back().flags.is_end_of_stream;
-  const bool is_stalled =
-      !std::exchange(has_urgent_polls_, false) && !has_ended && is_pool_stalled(now, state_.paths, state_.pool_delay);
+  const bool has_urgent_polls = std::exchange(has_urgent_polls_, false);
+  const bool is_stalled = !has_urgent_polls && !has_ended && is_pool_stalled(now, state_.paths, state_.pool_delay);
   const auto compute_send_time = [&](const Path& path) {
     const bool is_throttled =
         is_stalled && path.has_connection() && path.get_last_send_time() > path.get_last_receive_time();
@@ -302,10 +334,12 @@ void ViewerFetcher::send_requests(TimePoint now) {
     paths = {std::ranges::min(paths, {}, &Path::get_last_send_time)};
   }
   for (Path* path : paths) {
+    // No burst will acknowledge the request.
+    if (is_idle && !has_job_below_edge(*path)) path->get_liveness().schedule_poll();
     ClientReport counts = can_take_report(now, *path) ? take_unsent_report(*path) : ClientReport{};
     counts.quality = quality_meter_.take_due_report(now, *path, state_, can_take_report);
     const ClientState client_state{.pacing_rate = pacing_rate,
-                                   .needs_announcements = needs_announcements,
+                                   .needs_announcements = needs_announcements || is_idle || has_urgent_polls,
                                    .is_playing = is_playing_,
                                    .has_exact_timing = has_exact_timing,
                                    .report = make_client_report(*path, state_.senders, counts),

@@ -70,6 +70,8 @@ class ViewerFetcher final : public Fetcher {
   void restart_viewer_age(TimePoint now) { get_handshaker().restart_viewer_age(now); }
 
  private:
+  // When media or a new epoch last arrived.
+  [[nodiscard]] TimePoint get_progress_time() const { return std::max(get_last_packet_time(), epoch_time_); }
   void update_senders() override;
   JobMonitor& get_job_monitor() override;
   void update_jobs(TimePoint now) override;

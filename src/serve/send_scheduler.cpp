@@ -21,10 +21,9 @@ enum PriorityClass : std::uint8_t {
 constexpr Duration kMinTokenExcessDuration = 100ms;
 // A Status that has waited this long shows that they have a backlog.
 constexpr Duration kMaxStatusDelay = 100ms;
-// While the CPU is scarce, between a viewer's last Status and an announcement.
+// While a commit is overdue, between a viewer's last Status and the announcement of a further part. Its jobs wait for
+// those, and their bursts show the edge. While the CPU is scarce, this applies to all announcements.
 constexpr Duration kMinAnnouncementInterval = 500ms;
-// The same for a successor's first two segments, whose parts arrive all at once.
-constexpr Duration kBacklogAnnouncementInterval = 200ms;
 // A viewer may have no job until a Status names a segment, so a backlog of bursts delays it by no more than this.
 constexpr Duration kMaxStatusSilence = 1s;
 // A later call finds the pacer's bucket full. While that recurs, the thread limits the rate, and not the cap.
@@ -62,10 +61,16 @@ TimePoint compute_notice_time(const Connection& connection) {
 
 SegmentNumber get_segment(const Commit* commit) { return commit != nullptr ? commit->descriptor.segment : 0; }
 
-bool is_successors_backlog(const SegmentWindow& window, const Edge& edge) {
-  if (edge.segment == 0) return false;
-  const SegmentDescriptor& descriptor = window.find_part(edge.segment, edge.part_index)->get_manifest().descriptor;
-  return descriptor.previous_epoch_last_segment != 0 && descriptor.segment - descriptor.epoch < 2;
+// The whole audience then asks for announcements. A commit that precedes the server's start is part of a restoration.
+bool is_commit_overdue(TimePoint now, const ServedStream& stream) {
+  const ServerContent& content = *stream.content;
+  const Commit* commit = content.window.get_newest_commit();
+  if (commit == nullptr) return false;
+  const ClockReading clock = content.read_clock(now);
+  const StreamTime publication_time = commit->descriptor.ingest_time + commit->ingest_duration + commit->commit_delay;
+  const Duration age = clock.time - publication_time;
+  return clock.epoch != commit->descriptor.epoch ||
+         (age > commit->descriptor.target_duration * 3 / 2 && now - age > stream.first_member_time);
 }
 
 bool starts_epoch(SegmentNumber segment, SegmentNumber previous_segment) {
@@ -100,10 +105,23 @@ void SendScheduler::set_content(TimePoint now, std::shared_ptr<const ServerConte
   const bool is_takeover = (starts_epoch(edge.segment, previous_edge.segment) &&
                             get_segment(stream.newest_commit) <= previous_edge.segment) ||
                            starts_epoch(stream.holdings.published.get_newest_segment(), previous_held_segment);
-  Duration interval = !is_takeover && is_successors_backlog(window, edge) ? kBacklogAnnouncementInterval : 0ms;
-  if (is_cpu_bound_) interval = kMinAnnouncementInterval;
-  request_statuses(now, is_takeover ? timers_ : stream.subscribers, stream_index,
-                   has_news || is_takeover ? interval : Duration::max());
+  const bool ends_pause = has_news && now - std::exchange(stream.news_time, now) > kMinAnnouncementInterval;
+  const bool is_new_segment =
+      edge.segment != previous_edge.segment || get_segment(stream.newest_commit) != get_segment(previous_commit);
+  const bool is_urgent =
+      !is_cpu_bound_ && (ends_pause || is_new_segment || is_takeover || !is_commit_overdue(now, stream));
+  const auto is_due = [&](const Connection& connection) {
+    return connection.role != Claims::Role::kViewer ||
+           ((has_news || is_takeover) && (is_urgent || now - connection.status_time >= kMinAnnouncementInterval));
+  };
+  request_statuses(now, stream.subscribers, is_due);
+  if (is_takeover) {
+    request_statuses(now, timers_, [&](const Connection& connection) {
+      const bool knows_epoch = connection.role == Claims::Role::kViewer && connection.known_segment != 0 &&
+                               !starts_epoch(edge.segment, connection.known_segment);
+      return connection.stream_index == stream_index && !knows_epoch && is_due(connection);
+    });
+  }
   scratch_entries_.assign(stream.waiting_connections.get_entries().begin(),
                           stream.waiting_connections.get_entries().end());
   prefetch_connections(scratch_entries_);
@@ -120,13 +138,11 @@ void SendScheduler::retain_sent_content(ServedStream& stream) {
 }
 
 void SendScheduler::request_statuses(TimePoint now, const IndexedHeap& connections,
-                                     std::optional<StreamIndex> stream_index, Duration min_viewer_silence) {
+                                     absl::FunctionRef<bool(const Connection&)> needs_status) {
   scratch_entries_.assign(connections.get_entries().begin(), connections.get_entries().end());
   for (const IndexedHeap::Entry& entry : scratch_entries_) {
-    Connection& connection = connections_[entry.index];
-    if (stream_index && connection.stream_index != *stream_index) continue;
-    if (connection.role == Claims::Role::kViewer && now - connection.status_time < min_viewer_silence) continue;
-    connection.needs_status = true;
+    if (!needs_status(connections_[entry.index])) continue;
+    connections_[entry.index].needs_status = true;
     schedule_connection(now, entry.index);
   }
 }

@@ -8,6 +8,8 @@
 // sessions come after it, so that admitting too many harms only the latest.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "common/indexed_heap.h"
 #include "serve/connection.h"
 #include "serve/flow_control.h"
@@ -28,7 +30,9 @@ class SendScheduler {
   void set_content(TimePoint now, std::shared_ptr<const ServerContent> content);
   // Requires that the stream has no connection.
   void remove_stream(StreamIndex stream_index);
-  void request_all_statuses(TimePoint now) { request_statuses(now, timers_, std::nullopt, 0ms); }
+  void request_all_statuses(TimePoint now) {
+    request_statuses(now, timers_, [](const Connection&) { return true; });
+  }
   // `capacity` is that of all servers that share the upload cap.
   void set_capacity(TimePoint now, DataRate capacity);
   // Must follow a rise of the output's limit that should take effect before the next timeout.
@@ -81,8 +85,8 @@ class SendScheduler {
   // What may still be sent to the client in the current second, apart from one Status.
   [[nodiscard]] static DataSize get_allowance(TimePoint now, Connection& connection);
   void prefetch_first_connections(const IndexedHeap& heap, TimePoint max_time, int max_count);
-  void request_statuses(TimePoint now, const IndexedHeap& connections, std::optional<StreamIndex> stream_index,
-                        Duration min_viewer_silence);
+  void request_statuses(TimePoint now, const IndexedHeap& connections,
+                        absl::FunctionRef<bool(const Connection&)> needs_status);
   void retain_sent_content(ServedStream& stream);
   // Returns the connection's position in `ready_`, and lowers `timer` to when that changes.
   TimePoint compute_priority(TimePoint now, const Connection& connection, TimePoint deadline, TimePoint& timer) const;

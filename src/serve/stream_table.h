@@ -18,6 +18,7 @@ struct ServedStream {
   Edge edge;
   const Commit* newest_commit = nullptr;
   bool has_sent_burst = false;           // From `content`, whose parts the driver may still refer to.
+  TimePoint news_time = kDistantPast;    // When the edge or the newest commit last changed.
   TimePoint growth_time = kDistantPast;  // When the number of members last rose.
   TimePoint first_member_time = kNever;
   IndexedHeap waiting_connections;  // Those with a job that waits for content.

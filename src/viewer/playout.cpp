@@ -233,7 +233,9 @@ void Playout::update_downloads(TimePoint now) {
     if (entry.is_replaced && !keeps_download(entry)) part_reuse_.cancel_download(now, entry);
     const bool is_in_next_stream = end != nullptr && entry.segment > end->last_segment;
     if (entry.is_replaced || deadline <= now || (!is_in_next_stream && reporter_.has_passed(entry))) continue;
-    if (entry.learn_time == kNever && entry.segment == announced_end_.last_segment + 1) {
+    const std::span<const TimelineEntry> rest(&entry, std::to_address(timeline_.get_entries().end()));
+    const bool is_unused = is_unused_number(rest, timeline_.get_newest()) && rest[1].commit;
+    if (is_unused || (entry.learn_time == kNever && entry.segment == announced_end_.last_segment + 1)) {
       fetcher_.discard_segment(now, entry.segment);
       continue;
     }

@@ -9,6 +9,8 @@ constexpr int kSurveyProbeCount = 7;
 constexpr int kShortageProbeCount = 3;
 // If commits stop, some of the first probes must reach a seeder that is not cut off together with the senders.
 constexpr Duration kStallSearchDuration = 200ms;
+// A seeder that is found within this time can still deliver the first late segment. Then the intervals double.
+constexpr Duration kStallBackoffDelay = 750ms;
 // A failure that starves the viewer may have taken most of the pool, so at first it probes all of its candidates.
 constexpr int kSweepProbeCount = 12;
 constexpr Duration kSweepDuration = 1s;
@@ -63,9 +65,17 @@ void ProbeScheduler::send_probes(TimePoint now, bool is_urgent, bool needs_grant
                              senders_.get_contact().get_contact_time() <= state.link.get_queue().get_arrival_time() &&
                              state.link.get_queue().may_hold(urgent_probe_time_ + state.shortest_rtt);
   // Backs off, so that viewers who cannot be served do not become a load themselves.
-  const Duration urgent_interval =
+  Duration urgent_interval =
       may_be_queued ? kSweepDuration / 2
                     : std::clamp<Duration>((now - urgency_start_time_) / (needs_grants ? 32 : 8), 120ms, 1s);
+  // The whole audience searches when publication pauses, and each answer makes it less likely that any seeder has more.
+  const auto is_answering = [](const auto& path) {
+    return path->is_open() && !path->is_suspected() && !path->is_lagging();
+  };
+  if (is_urgent && shortage == Shortage::kNone && !needs_grants && state.subscription.is_idle(now) &&
+      std::ranges::all_of(state.paths, is_answering))
+    urgent_interval = std::clamp<Duration>(urgent_probe_time_ - urgency_start_time_ - kStallBackoffDelay,
+                                           urgent_interval, 2 * kProbeInterval);
   if (is_urgent && now - urgent_probe_time_ >= urgent_interval) {
     urgent_probe_time_ = now;
     int probe_count = shortage == Shortage::kNone && !needs_grants ? 1 : kShortageProbeCount;

@@ -80,11 +80,11 @@ SegmentForecasts ReliableScheduler::select_segments(TimePoint now, const RateAll
   for (const SegmentForecast& forecast : forecasts) {
     const SegmentNumber segment = forecast.download->get_segment();
     const bool is_selected = std::ranges::count(selection, forecast.download, &SegmentForecast::download) > 0;
-    if (!is_selected && !forecast.download->is_abandoned) jobs_.cancel_parts(segment, 0);
+    if (!is_selected && !forecast.download->is_abandoned) jobs_.cancel_parts(now, segment, 0);
     jobs_.set_abandonment(segment, is_selected ? std::nullopt : std::optional(reason));
     if (!forecast.is_stalled) continue;
-    jobs_.cancel_parts(segment, forecast.get_part_count());
-    if (forecast.awaits_stalled_parts()) jobs_.cancel_parts(segment + 1, 0);
+    jobs_.cancel_parts(now, segment, forecast.get_part_count());
+    if (forecast.awaits_stalled_parts()) jobs_.cancel_parts(now, segment + 1, 0);
   }
   return selection;
 }

@@ -11,12 +11,32 @@ constexpr Duration kGracePeriod = 600ms;  // Two further senders have had a turn
 constexpr int kCommitRoundCount = 4;      // The grace period ends when only these are left.
 constexpr int kMaxCopyCountPerSender = 3;
 
+// Adds a commit job to each request that leaves for a sender with jobs for `download`. It waits there as long as they
+// do.
+void add_waiting_jobs(TimePoint now, const Download& download, const RateAllocation& senders, JobTable& jobs) {
+  const auto is_for_segment = [&](const PendingJob& job) { return job.segment == download.get_segment(); };
+  const auto is_for_commit = [&](const PendingJob& job) {
+    return is_for_segment(job) && job.part_index == kCommitPartIndex;
+  };
+  for (const SenderRate& sender : senders) {
+    const Path& path = *sender.path;
+    if (path.get_next_send_time() <= now && std::ranges::any_of(path.get_jobs(), is_for_segment) &&
+        std::ranges::none_of(path.get_jobs(), is_for_commit))
+      jobs.add_commit_job(now, path, download.get_segment(), download.deadline, 1);
+  }
+}
+
 }  // namespace
 
 TimePoint request_commits(TimePoint now, const FetchState& state, const RateAllocation& senders, JobTable& jobs) {
   TimePoint next_time = kNever;
   for (const Download& download : state.subscription.downloads) {
     if (download.has_commit() || download.is_abandoned || now >= download.deadline) continue;
+    // No repetition could get the commit sooner than an announcement.
+    if (state.subscription.is_unfinished(now, download)) {
+      add_waiting_jobs(now, download, senders, jobs);
+      continue;
+    }
     const TimePoint expected_time =
         std::min(download.ingest_time + state.subscription.profile.get_segment_duration() + state.round_duration,
                  download.get_end_known_time());

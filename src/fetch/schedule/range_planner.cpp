@@ -114,7 +114,11 @@ bool RangePlanner::request_range(const SchedulingPass& pass, const Turn& turn) {
       break;
 
     const int round_count = state_.compute_round_count(burst.release_time, burst.pieces.front().download->deadline);
-    burst.request_copy_count = compute_range_request_copy_count(state_, round_count, headroom < kScarceLinkHeadroom);
+    // The request of a job that waits in a stall is a poll, which is repeated until it is answered.
+    const bool is_waiting = state_.subscription.is_idle(pass.now) && start.segment->is_stalled &&
+                            start.part_index >= start.segment->available_part_count;
+    burst.request_copy_count =
+        is_waiting ? 1 : compute_range_request_copy_count(state_, round_count, headroom < kScarceLinkHeadroom);
     const int packet_count = bursts_.request_burst(pass.now, path, burst);
     has_jobs = has_jobs || packet_count > 0;
     likely_count += std::min(added_count, packet_count);

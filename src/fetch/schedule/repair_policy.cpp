@@ -139,7 +139,8 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
                     .due_time = now < final_time ? final_time : kNever};
   // A job that is still pending at the last moment for a request cannot be repaired if it fails, so it counts as
   // failed. On a buffering link, a copy would only queue behind it.
-  const bool repeats_pending = now >= final_time && state.policy.repair_copies && !state.link.is_buffering();
+  const bool repeats_pending = now >= final_time && state.policy.repair_copies && !state.link.is_buffering() &&
+                               !state.subscription.is_unfinished(now, download);
   bool has_failed_repair = false;
   for (int part_index = 0; part_index < download.get_known_part_count(); ++part_index) {
     const PartDownload& part = download.get_parts()[part_index];

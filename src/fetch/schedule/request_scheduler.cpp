@@ -25,7 +25,7 @@ TimePoint RequestScheduler::schedule_jobs(TimePoint now) {
   if (state_.senders.empty()) return kNever;
   const SegmentForecasts forecasts = forecast_segments(now, state_);
   const SchedulingPass pass{now, allocate_rates(state_), select_segments(now, state_, forecasts)};
-  abandon_other_segments(forecasts, pass.segments);
+  abandon_other_segments(now, forecasts, pass.segments);
 
   TimePoint next_time = kNever;
   for (const SegmentForecast& segment : pass.segments)
@@ -34,17 +34,18 @@ TimePoint RequestScheduler::schedule_jobs(TimePoint now) {
   return std::min(next_time, request_commits(now, state_, pass.senders, jobs_));
 }
 
-void RequestScheduler::abandon_other_segments(const SegmentForecasts& forecasts, const SegmentForecasts& selection) {
+void RequestScheduler::abandon_other_segments(TimePoint now, const SegmentForecasts& forecasts,
+                                              const SegmentForecasts& selection) {
   for (const SegmentForecast& forecast : forecasts) {
     const SegmentNumber segment = forecast.download->get_segment();
     const bool is_selected = std::ranges::count(selection, forecast.download, &SegmentForecast::download) > 0;
     jobs_.set_abandonment(segment, is_selected ? std::nullopt : std::optional(find_abandonment_reason(state_)));
     const bool is_dropped = state_.subscription.backlog_cutoff.is_dropped(state_, *forecast.download);
     if (!is_selected && (is_dropped || (has_cpu_backlog(state_) && state_.subscription.has_skipped_last)))
-      jobs_.cancel_parts(segment, 0);
+      jobs_.cancel_parts(now, segment, 0);
     if (!forecast.is_stalled) continue;
-    jobs_.cancel_parts(segment, forecast.get_part_count());
-    if (forecast.awaits_stalled_parts()) jobs_.cancel_parts(segment + 1, 0);
+    jobs_.cancel_parts(now, segment, forecast.get_part_count());
+    if (forecast.awaits_stalled_parts()) jobs_.cancel_parts(now, segment + 1, 0);
   }
 }
 

@@ -25,7 +25,7 @@ class RequestScheduler {
   TimePoint schedule_jobs(TimePoint now);
 
  private:
-  void abandon_other_segments(const SegmentForecasts& forecasts, const SegmentForecasts& selection);
+  void abandon_other_segments(TimePoint now, const SegmentForecasts& forecasts, const SegmentForecasts& selection);
   TimePoint request_due_repairs(const SchedulingPass& pass, const Download& download);
   void request_repair_copy(const SchedulingPass& pass, const Download& download, RepairBatch batch, int copy_index);
 

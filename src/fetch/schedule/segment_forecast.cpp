@@ -15,10 +15,14 @@ constexpr Duration kNegligibleTransferDuration = 200ms;  // If it ends too late,
 // An edge's part index is not signed, so a false one must not fill the schedule with packets that do not exist.
 constexpr int kMaxUnprovenPartCount = 4;
 
-Edge find_newest_edge(const PathList& senders) {
+Edge find_newest_edge(const FetchState& state) {
   Edge newest;
-  for (const Path* path : senders) {
+  for (const Path* path : state.senders) {
     const Edge& edge = path->get_status().edge;
+    // The edge of an epoch that the viewer has not adopted does not show that the present one's segments have ended.
+    if (const SegmentNumber epoch = path->get_status().clock.epoch;
+        epoch > state.subscription.newest_epoch && edge.segment >= epoch)
+      continue;
     if (std::pair{edge.segment, edge.part_index} > std::pair{newest.segment, newest.part_index}) newest = edge;
   }
   return newest;
@@ -123,7 +127,7 @@ TimePoint SegmentForecast::predict_part_time(int part_index) const {
 }
 
 SegmentForecasts forecast_segments(TimePoint now, const FetchState& state) {
-  const Edge edge = find_newest_edge(state.senders);
+  const Edge edge = find_newest_edge(state);
   SegmentForecasts forecasts;
   for (const Download& download : state.subscription.downloads) {
     if (now >= download.deadline || download.has_all_parts()) continue;
