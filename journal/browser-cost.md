@@ -3,9 +3,9 @@
 ## Problem
 
 Version 0.4.0 serves 1.21 times nginx's browsers per core on the match's links, and the target is 2. **It is still missed.** A seeder now takes 20% less CPU time for
-a browser than 0.4.0 did, and 15% less for a native viewer, on a busy machine. No comparison with nginx at full load was possible there.
+a browser than 0.4.0 did, and 15% less for a native viewer, on a busy machine. On [an idle Zen 3 machine](#on-an-idle-machine), a core carries 10% more browsers, which is 1.24 to 1.33 times nginx's.
 
-All figures are from real processes on four cores of one Zen 5 virtual machine, at a load average of 60 to 120. No physical network card was measured. Two cores of viewers carry
+The other figures are from real processes on four cores of one Zen 5 virtual machine, at a load average of 60 to 120. No physical network card was measured. Two cores of viewers carry
 only about 330 browsers, so the server's core was half busy, and costs that do not grow with the audience weigh more than at capacity.
 
 ## Measuring on a busy machine
@@ -97,3 +97,23 @@ against 31% for encryption, sending and wakeups together. Only a privileged prog
 
 Three alternating runs with 340 viewers gave 614 per core for nginx (614 to 697), 679 for 0.4.0 (649 to 685) and 743 for df7c22e3 (742 to 745), which is 1.21 times nginx. nginx's clients were saturated
 and sent 80 packets a second instead of 100, which favors it. One run each with 260 viewers gave 630 and 545, while a kernel thread took an eighth of the seeders' busy time. Neither shows the ratio at capacity.
+
+## On an idle machine
+
+Real processes on a 32-core Zen 3 virtual machine that ran nothing else, with Linux 6.18 and OpenSSL 3.6.5 for nginx. Both executables ran under the harness of 955d810e, without root and with 8 MiB of
+locked memory. [docs/performance.md](../docs/performance.md#browser-viewers) has the commands. These are viewers per core in the order of the runs; no Chromium or native viewer skipped a segment.
+
+| version | nginx | Chromium | native | core-seconds of waiting for the host, of 4,200 |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 672 | 862 | 5,027 | 30 |
+| 955d810e | 738 | 917 | 5,930 | 37 |
+| 0.4.0 | 749 | 804 | 4,876 | 23 |
+| 955d810e | 703 | 872 | 5,525 | 20 |
+| 0.4.0 | 617 | 835 | 5,771 | 0.6 |
+| 955d810e | 722 | 957 | 5,883 | 0.5 |
+
+Browsers gain 6, 8 and 15%, and get 16 messages a second instead of 21. That is about half of the gain on the busy machine. Against nginx's median of 712, the ratio rose from 1.17 to 1.29.
+The ratios within each run do not show that rise (medians of 1.28 and 1.24), because the same nginx varies by 21%. Native viewers gain 18, 13 and 2%, the last in the quietest pair, so their gain is not established.
+
+nginx received 90 to 95 packets per viewer-second, fewer than the 100 that I expected of unsaturated clients. A second series showed that this is their normal rate: in its two quietest runs, it was 92 with three network cores and with six,
+while no client core was over 15% busy. That series also gave nginx 521 to 823 viewers per core, so only figures of one series are comparable.

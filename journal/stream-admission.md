@@ -62,7 +62,7 @@ These runs alternate, with 3,000 viewers on four seeders that share two cores of
 One stream costs no more, so the earlier rise was probably the machine's load. With 50, the medians differ by -6% and the means by 13%. The method cannot resolve 10%: the viewers' 0.25 cores
 are the difference from an idle load of 0.7, which varied by up to 0.12 within a run, or 40 microseconds.
 
-An idle machine resolved it, and **the target of 10% is missed.** With 4,000 viewers, six pairs of runs at two commits gave 131 and 193, 154 and 208, 152 and 182,
+An idle machine resolved it, and **0.4.0 misses the target of 10%.** With 4,000 viewers, six pairs of runs at two commits gave 131 and 193, 154 and 208, 152 and 182,
 138 and 195, 140 and 166, and 126 and 178 microseconds: 19 to 47% more. The equal medians above were noise. The difference is about 0.05 cores for each seeder. If it is
 a cost for each watched stream, it falls to 10% at about 4,000 viewers on a seeder, which was not measured.
 
@@ -95,7 +95,22 @@ machine's other allocations: another run of the old code, with 24 streams, had o
 | The benchmark waits until the windows are full | Its first idle figure included the page faults of growing windows, and its second did not. | yes |
 
 **What stands in the way.** The rest of the difference is cache misses at the first use of each part: the lookup (20 microseconds a viewer), the copy into the arena (11), and `splice`'s reads of
-its bytes and page structures (26). With 24 streams and 25 viewers for each, a viewer cost 436 against 372, in single runs at different times. The target of 10% can only be checked on an idle machine.
+its bytes and page structures (26). With 24 streams and 25 viewers for each, a viewer cost 436 against 372, in single runs at different times.
+
+**The target of 10% is still unconfirmed.** These runs of `bench/streams.py --viewers 4000 --duration-s 10 --client-core-count 10` alternate on a 32-core Zen 3 virtual machine that ran nothing else,
+but whose host was busy. Both executables ran under the harness of 955d810e. No run with one stream skipped a segment.
+
+| version | microseconds with 1 and 50 streams | difference | idle cores with 50, before and after | skipped with 50 | core-seconds of waiting for the host, of 5,900 |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 132, 176 | +33% | 0.82, 0.70 | 0 of 70,909 | 1 |
+| 955d810e | 167, 248 | +49% | 0.92, 0.94 | 6,487 of 67,586 | 271 |
+| 0.4.0 | 176, 214 | +22% | 1.00, 1.06 | 10,887 of 67,149 | 183 |
+| 955d810e | 186, 170 | -9% | 0.86, 0.89 | 2 of 71,686 | 323 |
+| 0.4.0 | 169, 194 | +15% | 1.01, 0.95 | 244 of 68,917 | 10 |
+| 955d810e | 166, 118 | -29% | 0.80, 0.57 | 0 of 73,409 | 3 |
+
+The medians differ by 2% for 955d810e and by 15% for 0.4.0, but equal medians have been noise before. In the only run of 955d810e with little waiting, the idle load fell by 0.23 cores, or 57 microseconds
+a viewer, so the machine probably became faster between its two halves. Running both stream counts at once on the same cores, as `bench/compare_seeders.py` does with two executables, would cancel such drift. That was not built.
 
 An idle stream's time is 22% signatures and hashes and 23% system calls for datagrams. Each replica sends its own inventories ten times a second. One inventory for all streams would need a wire extension, and was not built.
 

@@ -236,6 +236,16 @@ Not built: a socket filter that drops some acknowledgements cannot tell the last
 Two bugs did waste bytes and segments: [copies of most jobs](bugs/websocket-copies-most-jobs.md) and [a false limit](bugs/retransmissions-pass-for-a-slow-link.md).
 The WebSocket path uses no locked memory, so root has no advantage in it; the runs were as root.
 
+**On an idle machine, the target of 1.2 is missed.** These are three alternating runs with 430 viewers, without root, from the Zen 3 series of [browser-cost.md](browser-cost.md#on-an-idle-machine).
+
+| version | viewers per core | times nginx in the same run | TCP packets received; nginx's | skipped |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 533, 537, 540 | 0.79, 0.72, 0.88 | 130 to 132; 90 to 92 | 74, 94 and 27, of 28,947 in all |
+| 955d810e | 543, 574, 595 | 0.74, 0.82, 0.82 | 131 to 136; 91 to 95 | 184, 10 and 9, of 28,944 in all |
+
+The medians differ by 7%, which is less than nginx's own runs do, and the seeder's WebSocket data path is the same in both. The run with 184 skips also waited longest for the host; its skips were not traced.
+An earlier series had given 0.4.0 a ratio of 0.93, with 644 viewers per core (497 to 696), as root and with 14 client cores instead of 20. The difference is unexplained.
+
 ## The audit of switches
 
 `browser_switches` reported that Firefox missed 1.3 s, and eight `recovery` violations. Both were the checker's errors. It counted a viewer's 5 s
