@@ -11,3 +11,6 @@ network card under load may hold more. With 64 KiB, a native viewer cost 38% mor
 The unit's setting was not measured, because the test machine does not allow a higher limit.
 
 **Tests.** `SendBackendTest.AutomaticZeroCopySplicesAtTheLimitOfLockedMemory`, and `test_seeder_unit_binds_port_443_and_renews_a_private_tls_key` for the unit.
+
+**The test once failed in CI**, beside other tests' seeders. It dropped all of its capabilities, so those seeders had used up its user's quota of pipe buffers (`fs.pipe-user-pages-soft`), and `splice` failed too.
+With 195 MiB of other pipes open, it failed again. It now drops only `CAP_IPC_LOCK`, and passes there. Its assertions are the same.

@@ -186,6 +186,9 @@ TEST(SendBackendTest, AutomaticZeroCopySplicesAtTheLimitOfLockedMemory) {
   std::thread([] {  // Capabilities belong to a thread, and CAP_IPC_LOCK lifts the limit.
     __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3};
     std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+    ASSERT_EQ(syscall(SYS_capget, &header, capabilities.data()), 0);
+    // The others stay. Without them, other processes of this user could use up its quota of pipe buffers.
+    capabilities[CAP_TO_INDEX(CAP_IPC_LOCK)].effective &= ~CAP_TO_MASK(CAP_IPC_LOCK);
     ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
     UdpSocket sender = open_sender(ZeroCopyMode::kAuto);
     EXPECT_GT(send_zero_copy_bursts(sender), 150);
