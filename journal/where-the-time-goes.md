@@ -145,3 +145,96 @@ A rehearsal on four machines found that the sampler missed the workers, which re
 ## The second table
 
 The question for 500 machines: three cores passed with 30 machines, but a machine's cost grows with their number. Does test day pass at the largest size available, and where does the time go there?
+
+**It does not pass.** Commit f941a1e9 ran once with the defaults, on 498 real virtual machines of 3 cores and two of 8: half of test day, with 99,600 viewers. 1,000 machines were not requested again. No machine was excluded or replaced, and all records
+arrived. **The machines and `lab`'s settings differ from the first table's**: three cores instead of one, and [harder links and no advertised machine load](test-day-settings.md#the-judgement). The columns therefore do not measure the changes' gain.
+That commit has the backoff of a starved viewer and the fix for pauses, but no [message budget](message-budget.md).
+
+| measure | result | target |
+| --- | --- | --- |
+| Skips and violations on the machines with 0.8 cores available in every second | **143,789 of 5,181,164 (2.8%), 622 `recovery`, 9 `deadline`.** All 498 qualify, with at least 1.14 cores, so there are no others. | 1e-5, none |
+| Busy cores of such a machine | **1.80, against a limit of 1.14: 1.58 times** | 1.2 times |
+
+| | 0.4.0, one core | f941a1e9, 3 cores |
+| --- | --- | --- |
+| **Result, with 200 viewers each** | | |
+| Skipped | 4,208,083 of 4,993,081 (84%) | **143,789 of 5,181,164 (2.8%)** |
+| Viewers that never started, of 99,600 | 16,388 | 161, on 6 machines |
+| Violations | 715,889 `deadline`, 5,809 `recovery`, 2 `live_edge` | 9 `deadline`, 622 `recovery` |
+| Machines with skips, of 498 | 498 | 98 |
+| **Cost and [limit](#the-limit), in cores of one machine** | | |
+| The bare load | 0.60 | 1.08 |
+| The limit | 0.66 | **1.14** |
+| What a saturated machine gets | 0.66 | about 1.75, with 0.66 still idle |
+| Used | 0.67, to play 5% of the segments | **1.80: 1.58 times the limit** |
+| **Phases: when half, 90% and the last of the machines had finished, in s** | | |
+| Start: its seeders hold the first segment, which ends at 1 s | 1.12, 1.14, 1.19 | 1.06, 1.08, 1.15 |
+| Joins, which begin until 20 s: all of its viewers play | never | 22.8, 22.8, never (6 machines) |
+| Steady play: its first skip, where later is better | 12, 15, 18 | never, on 400 machines; 9 on the earliest |
+| Seeder kills: its slowest failover, from the kill | 2.80, 6.35, 20.4 | 0.59, 1.12, 5.30 |
+| Takeover: the successor publishes, from the kill | 0.97 | 0.46 |
+| Takeover: its seeders hold that segment, from the kill | 1.68, 1.81, 8.71 | 0.55, 0.58, never (1 machine) |
+| Takeover: its skips have ended, from the kill | never | **0, 9, never** (24 machines) |
+| End, planned for 66 s: its workers have exited | 66.1, 66.1, 67.0 | 66.1, 66.1, 66.5 |
+| **Single operations: the median and the 99th percentile, in s** | | |
+| A segment, from its publication to a seeder | 0.22, 1.09 | less than the clocks' error, 5.37; 181 of 88,890 never arrived |
+| A join, until the first played segment | 3.74, never | 1.74, 3.63 |
+| A failover, from the kill to the request elsewhere (1,381 and 1,502) | 1.57, 8.68 | 0.49, 2.77 |
+| A round trip between two machines' kernels | 0.04, 0.77 | 0.01, **13.2**; 0.00, 0.01 before the stream |
+| **A machine's cores from 20 to 60 s: the mean of the first 90%, and of the last 10%** | | |
+| Computing: viewers | 0.04, 0.03 | 0.22, 0.31 |
+| Computing: seeders | 0.03, 0.03 | 0.08, 0.08 |
+| Computing: `lab`'s supervisor and the sampler | 0.01, 0.01 | 0.04, 0.05 |
+| Sending and receiving: viewers' kernel time | 0.03, 0.02 | 0.08, 0.15 |
+| Sending and receiving: seeders' kernel time | 0.05, 0.05 | 0.10, 0.09 |
+| Sending and receiving: the tunnel | 0.21, 0.22 | **0.41, 0.45** |
+| The remainder: the virtual machine's init process and kernel workers | 0.29, 0.31 | **0.86, 0.71** |
+| Waiting for the disk | 0.00, 0.00 | 0.00, 0.00 |
+| Stolen | 0.34, 0.33 | **0.08, 0.45** |
+| Idle: waiting for a datagram or the next poll | 0.00, 0.00 | 1.12, 0.71 |
+| **Waiting for a core, in s per s, for the same machines** | | |
+| The viewers' process | 0.86, 0.89 | 0.12, 0.25 |
+| Its three seeders together | 2.07, 2.32 | 0.20, 0.42 |
+| The tunnel | 0.14, 0.14 | 0.09, 0.10 |
+| **Why the last were last: the first 90%, the last 10% and the last 1%** | | |
+| Segments that a machine missed | 8,220, 8,851, 8,987 | 0.5, 2,860, 8,343 |
+| A slower machine? CPU time of a fixed computation, ms | 11.2, 11.9, 12.0 | 14.6, 15.6, 17.4 |
+| Less CPU time? Stolen cores | 0.34, 0.33, 0.33 | **0.08, 0.45, 0.81** |
+| More work? MB/s sent from 20 to 25 s, before any fault | 34, 30, 26 | 122, 85, 7 |
+| A fault? Share of the machines with a killed seeder | 0.06, 0.12, 0.20 | 0.06, 0.10, 0.20 |
+| Waiting for others? Median round trip, s | 0.04, 0.04, 0.05 | **0.01, 0.09, 2.62** |
+| Longest delay of a worker process, s | 3.5, 4.9, 5.5 | 0.06, 0.15, 0.16 |
+| **Traffic that a machine received from 20 to 60 s** | | |
+| MB/s; of those, played | 31; 5 | 114; 98 |
+| Datagrams a second; under the bare load | 5,019; 1,720 | 5,504; 1,726 |
+
+### What stands in the way
+
+**1. A queue in a machine's network, which its viewers then keep full.** 27 machines skipped over 1,000 segments each, and had 99% of the missed ones. 17 of them began to skip before the first fault.
+
+| mean from 20 to 60 s | those 27 | the other 471 |
+| --- | --- | --- |
+| Missed segments in the whole run | 141,477 of 277,669 | 1,747 of 4,902,930 (3.6e-4) |
+| Stolen cores; under the bare load | **0.58; 0.57** | 0.09; 0.08 |
+| Idle cores | 0.66 | 1.11 |
+| The viewers' process: cores, and its wait for one in s per s | 0.53, 0.24 | 0.30, 0.12 |
+| Median round trip between kernels, s; under the bare load | **0.94; 0.005** | 0.007; 0.003 |
+| Datagrams sent a second; MB/s sent | **8,376; 28** | 5,430; 119 |
+| MB/s received; of those, played | **119; 40** | 114; 102 |
+
+These machines lose as much time under the bare load, of which they still received 97%, with a short round trip. So they can carry the media's bytes, but not with test day's datagrams and computing. Their seeders give up most of their traffic, yet they
+send half as many datagrams again as the others, and their viewers keep fetching the whole rate to play a third of it. That fits the [rise of requests at a long round trip](message-budget.md), which is still unbounded; the samples do not count requests.
+
+The backoff of a starved viewer did not relieve them. It reacts to the lateness of the viewer's own process, and no worker was ever over 0.43 s late. The first table's conclusion, that the queue is in front of that process and not in the network, does not hold with
+three cores. No socket or interface dropped a datagram. Which stage of the software network holds the queue was not measured. **The next change should bound a viewer's messages, and make it omit segments that a long round trip will make late.**
+
+**2. The takeover still costs the other machines their target.** They skip 3.6e-4, and three quarters of that in the 10 s after the publisher kill. The datagrams of all machines rise by 44% for 7 s, from 5,143 to 7,419 a second. Some of those skips may be due
+to the 27 machines' seeders, which one run cannot separate.
+
+**3. Available cores do not identify a machine that can pass.** Of the 433 that had at least 2.5 in every second, 57 skipped, and together they missed 11,619 of 4,507,629 segments. The guess from 30 machines, that three cores are enough, was wrong: the limit rose from 0.84 to
+1.14, and 25 of the 498 had over 0.4 cores stolen. That run also had an earlier commit, so a regression is not excluded.
+
+**4. For 1.2 times the limit, 0.43 of the 1.80 cores must go.** The excess over the limit is 0.30 in the tunnel and the virtual machine's network, 0.11 in system calls, 0.19 in the viewers' computing and 0.06 in the seeders'. The first two follow the
+datagrams, of which there are 3.2 times as many as in the bare load. [test-day-settings.md](test-day-settings.md#what-stands-in-the-way-of-12-times-the-limit) shows that fewer datagrams alone cannot close that gap.
+
+The run used 250 core-hours, of which the start of the machines took 140. It was not repeated, because it misses the target by a factor of 2,800.
