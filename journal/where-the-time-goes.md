@@ -210,7 +210,7 @@ That commit has the backoff of a starved viewer and the fix for pauses, but no [
 
 ### What stands in the way
 
-**1. A queue in a machine's network, which its viewers then keep full.** 27 machines skipped over 1,000 segments each, and had 99% of the missed ones. 17 of them began to skip before the first fault.
+**1. A queue in a machine's network, which its viewers then keep full.** 27 machines skipped over 1,000 segments each, and had 99% of the missed ones. 15 of them began to skip before the first fault.
 
 | mean from 20 to 60 s | those 27 | the other 471 |
 | --- | --- | --- |
