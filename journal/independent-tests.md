@@ -55,3 +55,21 @@ These leads are not traced:
 - By reading: `SiteMonitor::check_sites` may never remove a silent site whose round trip is over 35 ms longer than an active site's.
 - By reading: two quick changes of the audio track may repeat a picture.
 - Chromium raised element errors, and recovered, when it joined a stream with open GOPs in its first seconds. The earlier build does too.
+
+### The other promises afterwards
+
+These are simulated, on fresh seeds, with the code of a43060f9.
+
+| check | 0.4.0 | now |
+| --- | --- | --- |
+| Changing links, 200 seeds from 8810001 | 90 of 775,597 skipped | 2 of 775,599 |
+| Measured traces, the first window of each, seed 8811 | 559 of 31,376 | 559 |
+| `low_delay_worst_link`, a quarter of its size, seeds 8821 to 8824 | 0 of 45,541 | 0 |
+| The `brief` search, 100 seeds from 8830001 | 213 skips; seed 8830058 breaks `recovery` 13 times | 214; the same seed 4 times |
+| `large_pool_86_percent`, seeds 8801 to 8803 | not run | 1, 7 and 2 of about 397,000 each; no violation |
+
+Of 268 reproduction scripts on real processes, 244 pass, 20 show a fault and 4 did not run to their end. Those that saturate their cores were omitted. Fourteen of the 24 were repeated beside 38a0f955, and
+twelve fail there too. One passed on both. The other ten are known issues, and one script that needs an older Firefox.
+
+- The script for HTTP/3 violations is newly failing. Its client reports a close only after three probe timeouts, which include the seeder's ACK delay of 250 ms, and the script waits 0.5 s. With 1.5 s, every close has the right code.
+- A returning publisher cost 8 and 10 skips, against 3 in one run of the earlier build. That known issue may have become worse.
