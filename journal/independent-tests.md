@@ -48,7 +48,7 @@ Two testers tried these changes on real processes for half an hour each. They fo
 
 These leads are not traced:
 
-- With a trial change of the viewers alone, one seed of `LostHeartbeatsDoNotLowerTheQuorum` published a segment with 3 holders instead of 4 ([message-budget.md](message-budget.md)). The servers probably have that fault without the change.
+- With a trial change of the viewers alone, one seed of `LostHeartbeatsDoNotLowerTheQuorum` published a segment with 3 holders instead of 4 ([message-budget.md](message-budget.md)). The servers have that fault without the change: the test's scenario breaks `replication` on 21 of the seeds 11 to 210, and on 19 with 0.4.0. The test passes only because of its ten seeds.
 - When many seeders' uplinks fall to 2 Mbit/s, a viewer can take that rate for its own link's, and give up whole segments (simulated).
 - One run of `load --browser chromium` skipped 28% while builds filled its cores. It was not repeated on idle ones.
 - When a second site died 9 s after the first had returned, one of eight Chromium tabs skipped a segment. The earlier build was worse.
