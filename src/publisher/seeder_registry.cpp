@@ -27,6 +27,9 @@ constexpr Duration kMaxRegistrationDelay = 600ms;
 constexpr Duration kListingTimeout = 1250ms;
 // Above the slow interval with its repetitions. It bounds the age of a replayed or queued heartbeat.
 constexpr Duration kCookieLifetime = 3s;
+// A seeder that has not said that it leaves belongs to the pool for this long after its registration has expired. A
+// crash therefore costs a pool of six or fewer its spare for no longer.
+constexpr Duration kExpiredSeederTimeout = kRetentionDuration;
 // A scan takes about 0.4 us for each seeder, so this keeps scans at 2% of a core in any pool.
 constexpr Duration kScanIntervalPerSeeder = 16us;
 // The share of the upload cap that fills the member tables when all seeders register at once.
@@ -74,6 +77,7 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
   registration.heartbeat_time = now;
   registration.member_endpoint = resolve_member_endpoint(registration.heartbeat.advertised_endpoint, registered_source);
   set_live(registration, !registration.heartbeat.is_leaving);
+  expired_seeders_.erase(registration.member_endpoint);
   if (live_count_ >= kMinHolderCount) sufficiency_time_ = now;
   update_record(now, registration);
   const bool was_preferred = registration.heartbeat_interval == kFastHeartbeatInterval;
@@ -151,8 +155,10 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
     if (silence > registration.heartbeat_interval + kListingTimeout) remove_record(registration);
     // The entry outlives its cookies, so that its heartbeats cannot be replayed.
     const bool is_expired = !registration.record && silence > kCookieLifetime;
+    if (is_expired && !registration.heartbeat.is_leaving) expired_seeders_[registration.member_endpoint] = now;
     entry = is_expired ? remove_registration(entry) : std::next(entry);
   }
+  absl::erase_if(expired_seeders_, [&](const auto& entry) { return now - entry.second > kExpiredSeederTimeout; });
   const DataRate mean_cap = total_cap / std::max(1, live_count_);
   is_pool_distant_ = 2 * distant_count > live_count_;
   can_pool_copy_ = can_copy_stream(mean_cap, stream_rate);
@@ -174,12 +180,14 @@ bool SeederRegistry::is_awaiting_seeders(TimePoint now) const {
 
 int SeederRegistry::get_quorum() const {
   if (discovery_end_time_ != kDistantPast) return kMaxQuorum;
-  // A seeder that is silent but still registered may only be congested, so it is the one that the quorum spares.
-  const bool has_silent_seeder =
-      live_count_ - lagging_count_ <= kMaxQuorum && std::ranges::any_of(registrations_, [](const auto& entry) {
-        return !entry.second.is_live && !entry.second.heartbeat.is_leaving;
-      });
-  return std::clamp(std::max(live_count_ + (has_silent_seeder ? 1 : 0), count_before_contact_) - lagging_count_ - 1,
+  // The quorum spares one seeder of the pool. A silent or lagging one may only be congested or cut off, so it is that
+  // spare, and lowers the quorum only if the others could not reach it.
+  const int timely_count = live_count_ - lagging_count_;
+  if (timely_count > kMaxQuorum) return kMaxQuorum;
+  const auto is_silent = [](const auto& entry) { return !entry.second.is_live && !entry.second.heartbeat.is_leaving; };
+  const bool is_spare_used =
+      lagging_count_ > 0 || !expired_seeders_.empty() || std::ranges::any_of(registrations_, is_silent);
+  return std::clamp(std::max(timely_count - (is_spare_used ? 0 : 1), count_before_contact_ - lagging_count_ - 1),
                     kMinHolderCount, kMaxQuorum);
 }
 

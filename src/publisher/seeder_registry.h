@@ -105,6 +105,7 @@ class SeederRegistry {
   MemberDirectory directory_;
   Registrations registrations_;
   absl::flat_hash_map<ProcessId, Endpoint> process_sources_;  // The key of each registration.
+  absl::flat_hash_map<Endpoint, TimePoint> expired_seeders_;  // The expiry times, by member endpoint.
   int live_count_ = 0;
   int direct_count_ = 0;  // The live seeders without a relay, at the last scan.
   int lagging_count_ = 0;

@@ -55,7 +55,8 @@ TEST(CongestedSeederTest, LostHeartbeatsDoNotLowerTheQuorum) {
         viewers = [{name = "home", count = 130}]
         faults = [{action = "corrupt", target = "edge", count = 2, corrupt_percent = 1.55, at_s = 4.03},
                   {action = "set_link", target = "edge", select = "busiest", uplink_mbps = 0.52, at_s = 14.59}])";
-  for (int seed = 1; seed <= 10; ++seed) {
+  // With the last three seeds, the seeder's registration expires.
+  for (const int seed : {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 15, 27, 51}) {
     const Report report = simulate_scenario(fmt::format("seed = {}\n{}", seed, kScenario)).report;
     EXPECT_EQ(report.violations.counts, ViolationLog{}.counts) << format_report_summary(report);
   }

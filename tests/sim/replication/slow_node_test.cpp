@@ -250,11 +250,14 @@ TEST(SlowNodeTest, StalledPublisherDetectsTheEndOfALongCongestion) {
   }
 }
 
-// Expected failure: a seeder without any path to the publisher cannot be told from a failed one.
+// Expected failure: no copy can reach a seeder without any path, and waiting for one would stop the stream.
 TEST(SlowNodeTest, KnownIssueQuorumCountsSeedersThatAreCutOff) {
   const SimulationResult result =
       simulate_pool(false, 2, R"({action = "partition", target = "slow", count = 2, at_s = 7.4})");
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(result.find_events<PublishedEvent>(0).back().second.holder_count, 5), "");
+  const auto publications = result.find_events<PublishedEvent>(0);
+  for (const auto& [time, event] : publications) EXPECT_GE(event.holder_count, 4) << "at " << to_seconds(time) << " s";
+  EXPECT_EQ(result.report.total.skipped_segments, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(publications.back().second.holder_count, 5), "");
 }
 
 TEST(SlowNodeTest, ShortStallDoesNotHandTheStreamToASlowStandby) {

@@ -29,6 +29,14 @@ TEST_F(ProgressTest, LaggingSeedersCountAgainAfterThreeTimelySegments) {
   EXPECT_EQ(publisher_.get_statistics().quorum, 5);
 }
 
+TEST_F(ProgressTest, LaggingSeederIsTheSpare) {
+  start_pool(6);
+  replicate_segment(6);
+  replicate_segment(4);
+  EXPECT_EQ(publisher_.get_statistics().live_seeder_count, 4);
+  EXPECT_EQ(publisher_.get_statistics().quorum, 4);
+}
+
 TEST_F(ProgressTest, TwoHoldersPublishNothingAndStallThePublisher) {
   start_pool(6);
   for (int count = 0; count < 6; ++count) replicate_segment(2);

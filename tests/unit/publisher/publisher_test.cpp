@@ -40,6 +40,17 @@ TEST_F(PublisherTest, FailuresLowerTheQuorum) {
   EXPECT_THAT(get_published(), SizeIs(1));
 }
 
+TEST_F(PublisherTest, SilentSeederIsTheSpareForAWholeWindow) {
+  start_pool(5);
+  seeders_.resize(4);
+  for (Duration silence{}; silence < kRetentionDuration; silence += 1s) {
+    advance_time(1s);
+    ASSERT_EQ(publisher_.get_statistics().quorum, 4) << "after a silence of " << silence / 1s << " s";
+  }
+  advance_time(4s);
+  EXPECT_EQ(publisher_.get_statistics().quorum, 3);
+}
+
 TEST_F(PublisherTest, OutageOfItsOwnLinkDoesNotLowerTheQuorum) {
   start_pool(10);
   const SegmentNumber segment = ingest_segment();
