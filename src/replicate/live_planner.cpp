@@ -12,6 +12,9 @@ constexpr Duration kMaxBacklogDuration = 3s;
 // Deadlines are extended as needed, and only order the work.
 constexpr Duration kDeadlineDelay = 5s;
 constexpr Duration kStallTimeout = 2s;
+// A request takes one round trip from the news of a segment, and that news one more if a packet is lost.
+constexpr int kLookaheadRttCount = 2;
+constexpr SegmentNumber kMaxLookaheadCount = 12;  // Their standing jobs fit kMaxPendingJobCount.
 
 }  // namespace
 
@@ -42,7 +45,8 @@ SegmentNumber LivePlanner::update_plan(TimePoint now, const HeartbeatReply* acti
   // Every viewer waits for a successor's backlog, although its commits overtake it.
   const bool is_new_epoch = std::exchange(epoch_, position_.epoch) != position_.epoch;
   const bool has_backlog = is_new_epoch && last_live <= epoch_ + position_.count_segments(kMaxBacklogDuration);
-  for (SegmentNumber segment = has_backlog ? epoch_ : first_live; segment <= last_live; ++segment) {
+  const SegmentNumber last_requested = last_live == 0 ? 0 : last_live + count_lookahead_segments();
+  for (SegmentNumber segment = has_backlog ? epoch_ : first_live; segment <= last_requested; ++segment) {
     if (starts_fetches || fetches_.contains(segment)) start_fetch(now, segment);
     // Waiting at the live edge is no stall, or a seeder that was cut off would drop the segment on reconnecting.
     record_progress(now, segment);
@@ -62,6 +66,15 @@ void LivePlanner::cancel_fetches(TimePoint now, SegmentNumber end_segment) {
 
 void LivePlanner::record_progress(TimePoint now, SegmentNumber segment) {
   if (const auto entry = fetches_.find(segment); entry != fetches_.end()) entry->second.progress_time = now;
+}
+
+SegmentNumber LivePlanner::count_lookahead_segments() const {
+  Duration rtt{};
+  for (const Path* path : fetcher_.get_state().senders) rtt = std::max(rtt, path->get_rtt());
+  // The first part of a stream precedes its first commit by a round trip.
+  const Duration segment_duration =
+      position_.ingest_record ? position_.ingest_record->descriptor.target_duration : position_.get_target_duration();
+  return std::min<SegmentNumber>(kLookaheadRttCount * rtt / segment_duration, kMaxLookaheadCount);
 }
 
 void LivePlanner::start_fetch(TimePoint now, SegmentNumber segment) {

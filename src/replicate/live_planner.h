@@ -27,6 +27,8 @@ class LivePlanner {
     TimePoint progress_time{};
   };
 
+  // The segments beyond the next one that begin before a request for them could reach a sender.
+  [[nodiscard]] SegmentNumber count_lookahead_segments() const;
   void start_fetch(TimePoint now, SegmentNumber segment);
 
   const StreamPosition& position_;

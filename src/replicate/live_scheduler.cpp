@@ -8,7 +8,7 @@
 namespace braidcast {
 namespace {
 
-constexpr int kStandingPartCount = 8;  // How far the jobs at the origin run ahead.
+constexpr int kStandingPartCount = 8;  // How far the jobs at the origin run ahead in a segment of the default duration.
 constexpr int kStandingRequestCopyCount = 3;
 constexpr int kCommitRequestCopyCount = 2;
 constexpr Duration kRetryInterval = 40ms;  // While the sources' limits refuse a job.
@@ -26,6 +26,12 @@ bool is_window_full(const FetchState& state, const Path& path) {
   }
   return packet_count >= kPacketsPerPart &&
          kMaxIpPacketSize * packet_count >= state.subscription.profile.get_rate() * kPeerRateFactor * path.get_rtt();
+}
+
+// Several short segments have standing jobs at once, so each gets only as many as it is likely to have parts.
+int count_standing_parts(const StreamProfile& profile) {
+  if (2 * profile.get_segment_duration() >= kDefaultSegmentDuration) return kStandingPartCount;
+  return std::min(profile.get_high_packet_count() / kPacketsPerPart + 2, kStandingPartCount);
 }
 
 }  // namespace
@@ -70,9 +76,10 @@ void LiveScheduler::request_standing_jobs(TimePoint now, const Path& origin, con
     return index < std::ssize(download.get_parts()) && download.get_parts()[index].pending != 0;
   };
   const int first_index = download.get_known_part_count();
+  const int part_count = count_standing_parts(state_.subscription.profile);
   // Extends in steps, so that most parts cost no request of their own.
-  if (is_pending(std::min(first_index + kStandingPartCount / 4, kMaxPartCount - 1))) return;
-  for (int index = first_index; index < std::min(first_index + kStandingPartCount, kMaxPartCount); ++index) {
+  if (is_pending(std::min(first_index + part_count / 4, kMaxPartCount - 1))) return;
+  for (int index = first_index; index < std::min(first_index + part_count, kMaxPartCount); ++index) {
     if (!is_pending(index) && origin.get_available_count(now) >= kPacketsPerPart)
       request_packets(now, origin, download, index, ~PacketMask{0}, kStandingRequestCopyCount);
   }

@@ -2,8 +2,6 @@
 import re
 import signal
 
-import pytest
-
 from feeds import Feed
 from players import start_http_viewer
 from processes import allocate_address, fetch_url, wait_until
@@ -44,7 +42,6 @@ def test_short_segments_stay_byte_exact_through_a_takeover_and_serve_hls_and_an_
         assert played["time_ms"] - played.get("late_ms", 0) <= ingest_time_ms + delays_ms[-1] + 1
 
 
-@pytest.mark.xfail(reason="seeders fetch too few segments in a round trip", strict=False, raises=pytest.fail.Exception)
 def test_distant_publisher_keeps_up_with_short_segments(deployment, long_sample_path):
     deployment.start_seeders(4)
     publisher = deployment.start_publisher(long_sample_path, "--segment-duration-ms", 100, "--emulate-link",
@@ -52,5 +49,4 @@ def test_distant_publisher_keeps_up_with_short_segments(deployment, long_sample_
     publisher.wait_for_events("published")
     wait_until(lambda: "is stalled" in publisher.read_log() or len(publisher.read_events("published")) > 150,
                "150 published segments or a stall", 60)
-    if "is stalled" in publisher.read_log():
-        pytest.fail("the publication has stalled without any fault")
+    assert "is stalled" not in publisher.read_log()

@@ -37,6 +37,20 @@ TEST(ShortDelayTest, ShortestSegmentsSurviveSeederKillsAtADelayOf400Milliseconds
   EXPECT_GT(report.total.recovery_checked_count, 0);
 }
 
+TEST(ShortDelayTest, DistantPublisherCommitsShortSegmentsAfterOneRoundTrip) {
+  for (const auto& [segment_duration_ms, rtt_ms] : {std::pair(100, 300), {100, 600}, {250, 300}}) {
+    const SimulationResult result = simulate_scenario(make_scenario(
+        fmt::format("segment_duration_ms = {}", segment_duration_ms), "rtt_ms = 30",
+        fmt::format(R"({{at_s = 0, action = "set_link", target = "publisher", rtt_ms = {}}})", rtt_ms), 12));
+    EXPECT_EQ(result.report.total.skipped_segments, 0);
+    const auto publications = result.find_events<PublishedEvent>(0);
+    ASSERT_EQ(std::ssize(publications), 12'000 / segment_duration_ms);
+    // In the first half, the seeders measure the new round trip.
+    for (const auto& [time, event] : std::span(publications).subspan(publications.size() / 2))
+      ASSERT_LT(event.commit.commit_delay / 1ms, rtt_ms + 20) << "with segments of " << segment_duration_ms << " ms";
+  }
+}
+
 TEST(ShortDelayTest, PlayerWithAClockGetsAShortSegmentAsSoonAsItIsComplete) {
   const SimulationResult result = simulate_scenario(
       make_scenario("segment_duration_ms = 250, live_delay_ms = 650", "rtt_ms = 30, releases_early = true", "", 15));
