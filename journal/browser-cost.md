@@ -117,3 +117,8 @@ The ratios within each run do not show that rise (medians of 1.28 and 1.24), bec
 
 nginx received 90 to 95 packets per viewer-second, fewer than the 100 that I expected of unsaturated clients. A second series showed that this is their normal rate: in its two quietest runs, it was 92 with three network cores and with six,
 while no client core was over 15% busy. That series also gave nginx 521 to 823 viewers per core, so only figures of one series are comparable.
+
+## The ACK delay is 100 ms
+
+With 250 ms, an independent script for HTTP/3 violations failed: its client reports a close after three probe timeouts, which include the seeder's `max_ack_delay`, and it waits 0.5 s. Every client's closes and
+retransmissions were as much slower. With 100 ms it passes. The cost was not measured; all of the gain from 25 to 250 ms was about 3%. `AcknowledgementsJoinTheBursts` now has bursts 80 ms apart instead of 350.

@@ -12,8 +12,8 @@ inline constexpr std::uint64_t kMaxStreamDataSize = 16'384;  // Of all streams t
 inline constexpr std::uint64_t kMaxPeerStreamCount = 8;      // Of each type.
 inline constexpr std::size_t kMaxActiveIdCount = 2;
 inline constexpr std::size_t kMaxReceivedDatagramSize = 1500;
-// Most ACK frames then join a burst. A client adds it to its probe timeout.
-inline constexpr Duration kMaxAckDelay = 250ms;
+// Many ACK frames then join a burst. A client adds it to its probe timeout, and takes three of those to finish a close.
+inline constexpr Duration kMaxAckDelay = 100ms;
 inline constexpr Duration kMaxQuicIdleTimeout = 30s;
 
 // The drafts of the ACK_FREQUENCY frame differ in its last field.

@@ -8,6 +8,7 @@
 #include "support/handshake_runner.h"
 #include "support/sample_segment.h"
 #include "webtransport/packet_keys.h"
+#include "webtransport/transport_parameters.h"
 #include "webtransport/webtransport_client.h"
 #include "webtransport/webtransport_server.h"
 
@@ -218,10 +219,11 @@ TEST_F(WebTransportTest, AcknowledgementsJoinTheBursts) {
   const int message_count = server_host.message_count;
   for (int index = 0; index < 20; ++index) {
     client.send_message(kHello);
-    advance_time(kOneWayDelay + 200ms);
+    advance_time(kMaxAckDelay * 4 / 5);
     send_media(client.endpoint);
   }
   EXPECT_EQ(server_host.message_count - message_count, 20);
+  advance_time(kOneWayDelay);
   EXPECT_EQ(server_host.received.size(), 21U);
 }
 
