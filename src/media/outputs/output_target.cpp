@@ -33,7 +33,8 @@ std::unique_ptr<OutputTarget> open_output_target(const std::string& path, const 
     return std::make_unique<ReaderTarget>(std::move(file), fifo_reader.is_open() && !real_path.empty());
   }
   if (!is_inherited) check_recording_format(path, name, status.st_size);
-  return std::make_unique<RecordingFile>(std::move(file), real_path);
+  const bool defers_fsync = is_locked_by_fsync(file);
+  return std::make_unique<RecordingFile>(std::move(file), real_path, defers_fsync);
 }
 
 }  // namespace braidcast

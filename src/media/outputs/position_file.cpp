@@ -190,6 +190,8 @@ void PositionFile::write_record(const Record& record, ByteView pending_media) {
   const auto offset = static_cast<off_t>(assign_index(record.size) * kRecordSize);
   if (!file_.is_open()) {
     file_ = FileDescriptor(open(get_path().c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
+    // If a full disk refused the record after a write, a restart would remove that segment as incomplete.
+    if (file_.is_open()) fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, 0, kRecordCount * kRecordSize);
   }
   if ((!file_.is_open() || pwrite(file_.get(), bytes.data(), bytes.size(), offset) < 0) &&
       !std::exchange(has_failed_, true)) {

@@ -1,8 +1,8 @@
 #include "media/outputs/recording_file.h"
 
 #include <fcntl.h>
-
-#include <condition_variable>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include "common/error.h"
 #include "media/ts/packet.h"
@@ -12,7 +12,6 @@ namespace {
 
 constexpr auto kPacketStride = static_cast<off_t>(kTsPacketSize);
 constexpr off_t kProbeSize = 16 * kPacketStride;
-constexpr Duration kSynchronizationInterval = 1s;
 
 bool starts_with_packets(const FileDescriptor& file, off_t size) {
   for (off_t offset = 0; offset < std::min(size, kProbeSize); offset += kPacketStride) {
@@ -27,13 +26,18 @@ int synchronize_file(const FileDescriptor& file) {
   return !file.is_open() || fsync(file.get()) == 0 || errno == EINVAL ? 0 : errno;
 }
 
-// Returns 0 or an errno value. Unlike fsync, this does not block the appends on a FUSE file system.
+// Returns 0 or an errno value. Unlike fsync, this blocks no append, and saves neither the size nor the disk's cache.
 int write_back_file(const FileDescriptor& file) {
   constexpr int kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
   return !file.is_open() || sync_file_range(file.get(), 0, 0, kFlags) == 0 || errno == ENOSYS ? 0 : errno;
 }
 
 }  // namespace
+
+bool is_locked_by_fsync(const FileDescriptor& file) {
+  struct statfs file_system {};
+  return fstatfs(file.get(), &file_system) == 0 && file_system.f_type == FUSE_SUPER_MAGIC;
+}
 
 void check_recording_format(const std::string& path, const std::string& name, off_t size) {
   if (size == 0) return;
@@ -45,8 +49,9 @@ void check_recording_format(const std::string& path, const std::string& name, of
   }
 }
 
-RecordingFile::RecordingFile(FileDescriptor file, const std::filesystem::path& path)
+RecordingFile::RecordingFile(FileDescriptor file, const std::filesystem::path& path, bool defers_fsync)
     : file_(std::move(file)),
+      defers_fsync_(defers_fsync),
       directory_(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)),
       position_file_(path),
       initial_record_(position_file_.read_record().value_or(PositionFile::Record{})),
@@ -65,6 +70,7 @@ int RecordingFile::write_segment(const PlayerSegment& segment) {
   cursor_ = make_cursor_after({segment.commit.value_or(Commit{}), segment.local_ingest_time});
   cursor_->has_stream_ended = segment.flags.is_end_of_stream;
   position_file_.write_record({*cursor_, new_size});
+  request_synchronization();
   return 0;
 }
 
@@ -72,6 +78,7 @@ int RecordingFile::remove_segment() {
   if (ftruncate(file_.get(), lseek(file_.get(), previous_record_.size, SEEK_SET)) != 0) return errno;
   cursor_ = previous_record_.cursor;
   position_file_.write_record(previous_record_);
+  request_synchronization();
   return 0;
 }
 
@@ -81,6 +88,7 @@ void RecordingFile::save_cursor(const PlaybackCursor& cursor) {
   saved = cursor;
   position_file_.write_record(cursor_ ? PositionFile::Record{cursor, lseek(file_.get(), 0, SEEK_END)}
                                       : initial_record_);
+  request_synchronization();
 }
 
 int RecordingFile::close_target() {
@@ -116,16 +124,28 @@ int RecordingFile::write_bytes(ByteView bytes) const {
   return 0;
 }
 
+void RecordingFile::request_synchronization() {
+  const std::lock_guard lock(mutex_);
+  has_unsynchronized_change_ = true;
+  change_condition_.notify_one();
+}
+
+bool RecordingFile::wait_for_change(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  return change_condition_.wait(lock, stop, [this] { return std::exchange(has_unsynchronized_change_, false); });
+}
+
 void RecordingFile::synchronize_until_stopped(const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any stop_condition;
+  const auto save_file = [this](const FileDescriptor& file) {
+    const int error = write_back_file(file);
+    return error != 0 || defers_fsync_ ? error : synchronize_file(file);
+  };
   // The kernel reports an error once.
-  while (writeback_error_ == 0 &&
-         !stop_condition.wait_for(lock, stop, kSynchronizationInterval, [&] { return stop.stop_requested(); })) {
+  for (bool is_first = true; writeback_error_ == 0 && wait_for_change(stop); is_first = false) {
     // First, so that the disk has a record for each size of the recording.
-    write_back_file(position_file_.open_for_reading());
-    writeback_error_ = write_back_file(file_);
+    save_file(position_file_.open_for_reading());
+    const int error = save_file(file_);
+    writeback_error_ = error == 0 && is_first && !defers_fsync_ ? synchronize_file(directory_) : error;
   }
 }
 

@@ -188,7 +188,7 @@ TEST_F(FileOutputTest, BeginsNoSegmentThatIsOlderThanTheMaxLag) {
 // A recording whose first write blocks until `resumption` is ready.
 struct StalledRecording : RecordingFile {
   StalledRecording(const std::string& path, std::future<void> future)
-      : RecordingFile(FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600)), path),
+      : RecordingFile(FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600)), path, false),
         resumption(std::move(future)) {}
 
   int write_segment(const PlayerSegment& segment) override {
@@ -420,15 +420,32 @@ void make_fsync_fail() {
 }
 
 // On a FUSE file system, it would block the appends.
-TEST(RecordingFileDeathTest, CallsNoFsyncBeforeTheEnd) {
+TEST(RecordingFileDeathTest, CallsNoFsyncBeforeTheEndIfThatIsDeferred) {
   const TemporaryPath file;
   const auto write_after_an_interval = [&] {
     make_fsync_fail();
-    const auto target = open_output_target(file.path, "");
+    RecordingFile target(FileDescriptor(open(file.path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0666)), file.path, true);
+    target.write_segment(make_numbered_segment(1));
     std::this_thread::sleep_for(1500ms);
-    _exit(target->write_segment(make_numbered_segment(1)));
+    _exit(target.write_segment(make_numbered_segment(2)));
   };
   EXPECT_EXIT(write_after_an_interval(), testing::ExitedWithCode(0), "");
+}
+
+// Without fsync, a file system keeps the recording's size in memory for up to 30 s.
+TEST(RecordingFileDeathTest, CallsFsyncAfterASegment) {
+  const TemporaryPath file;
+  const auto write_until_error = [&] {
+    make_fsync_fail();
+    const auto target = open_output_target(file.path, "");
+    int error = 0;
+    for (int number = 1; error == 0 && number < 3000; ++number) {
+      error = target->write_segment(make_numbered_segment(number));
+      std::this_thread::sleep_for(10ms);
+    }
+    _exit(error);
+  };
+  EXPECT_EXIT(write_until_error(), testing::ExitedWithCode(EIO), "");
 }
 
 TEST(RecordingFileDeathTest, ReportsAFailedWriteback) {
