@@ -22,6 +22,8 @@ const LINK_CHECK_INTERVAL_MS = 250;
 const MAX_LINK_CHECK_INTERVAL_MS = 1000;
 const LINK_CHECK_TIMEOUT_MS = 3000;
 const MAX_LINK_ANSWER_AGE_MS = 2000;
+// Above the longest round trip, so any seeder that is reachable has answered by then.
+const MAX_SILENCE_MS = 400;
 
 export class HandshakeLimiter {
   #isThrottled;
@@ -64,9 +66,12 @@ export class HandshakeLimiter {
     // A session that has been silent since another one ended may be about to end for the same reason.
     const hasContact = sessionCount > 0 && this.#answerTime > this.#lastEndTime;
     if (!this.#isHandshakeDue(now, address, sessionCount, hasContact)) return false;
+    if (!this.#isThrottled) return true;
     // The web server may be down too, so its silence only delays a handshake.
-    return hasContact || !this.#isThrottled || now - this.#lastEndTime >= MAX_URGENT_RETRY_DELAY_MS ||
-      this.#checkHomeLink(now);
+    if (!hasContact && now - this.#lastEndTime < MAX_URGENT_RETRY_DELAY_MS) return this.#checkHomeLink(now);
+    // Sessions fall silent long before they end. Until the link is known to work, only one handshake is at risk.
+    const isSilent = this.#answerTime > -Infinity && now - this.#answerTime > MAX_SILENCE_MS;
+    return !isSilent || this.#checkHomeLink(now) || (this.#pendingCount === 0 && !this.#hasLinkFailed);
   }
 
   /**
@@ -75,7 +80,8 @@ export class HandshakeLimiter {
    */
   #checkHomeLink(now) {
     if (this.#hasLinkAnswer(now)) return true;
-    const intervalMs = Math.min(LINK_CHECK_INTERVAL_MS + (now - this.#lastEndTime) / 50, MAX_LINK_CHECK_INTERVAL_MS);
+    const silenceMs = now - Math.max(this.#lastEndTime, this.#answerTime);
+    const intervalMs = Math.min(LINK_CHECK_INTERVAL_MS + silenceMs / 50, MAX_LINK_CHECK_INTERVAL_MS);
     if (now - this.#linkCheckTime < intervalMs) return false;
     this.#linkCheckTime = now;
     fetch(location.href, { method: 'HEAD', cache: 'no-store', signal: makeTimeoutSignal(LINK_CHECK_TIMEOUT_MS) })

@@ -68,8 +68,7 @@ for (const [wasLinkDown, expectedCount] of [[true, 3], [false, 1]]) {
   });
 }
 
-// An expected failure; see "Viewers find the last live seeder slowly" in docs/known-issues.md.
-test('a silent link gets at most one handshake before a link check', { todo: true }, ({ mock }) => {
+test('a silent link gets at most one handshake before a link check', ({ mock }) => {
   mock.method(globalThis, 'fetch', () => new Promise(() => {}));
   const limiter = new HandshakeLimiter(true);
   limiter.recordAnswer(0);
@@ -80,4 +79,15 @@ test('a silent link gets at most one handshake before a link check', { todo: tru
     ++startCount;
   }
   assert(startCount <= 1, `${startCount} handshakes began`);
+});
+
+test('silent seeders get all handshakes once the web server has answered', async ({ mock }) => {
+  mock.method(performance, 'now', () => 1030);
+  mock.method(globalThis, 'fetch', async () => {});
+  const limiter = new HandshakeLimiter(true);
+  limiter.recordAnswer(0);
+  const startHandshake = (now, address) => limiter.canStartHandshake(now, address, 0) && !limiter.recordStart(now);
+  assert(startHandshake(1000, 0));
+  await runTasks();
+  assert.equal([1, 2, 3, 4, 5, 6].filter((address) => startHandshake(1050, address)).length, 5);
 });
