@@ -122,7 +122,7 @@ class Playout {
   bool releases_early_;
   ViewerFetcher& fetcher_;
   NodeOutput& output_;
-  StartSelector start_selector_{schedule_, fetcher_};
+  StartSelector start_selector_{schedule_, fetcher_, delay_controller_ != nullptr};
   PlayoutTimeline timeline_{schedule_, fetcher_};
   PartReuse part_reuse_;
   SkipReporter reporter_{schedule_, fetcher_, output_};

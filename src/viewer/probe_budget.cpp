@@ -38,7 +38,9 @@ int ProbeBudget::take_probes(TimePoint now, int count, Duration search_duration)
     const Duration backoff = std::min(search_duration / 2, std::max(silence / 8, kStreamPollInterval));
     const Duration interval = scale_duration(std::clamp<Duration>(backoff, 100ms, kMaxRetryDelay),
                                              1 / senders_.get_pool().get_candidates().front().tie_break);
-    const int taken_count = take_tokens(now, first_contact_bucket_, count, kFirstContactProbeCount, interval);
+    // One live seeder in the list must suffice, even if its first probe is lost.
+    const int max_count = std::max(kFirstContactProbeCount, 2 * candidate_count);
+    const int taken_count = take_tokens(now, first_contact_bucket_, count, max_count, interval);
     take_tokens(now, joining_bucket_, taken_count, kMaxJoinProbeCount, 1s);
     return taken_count;
   }

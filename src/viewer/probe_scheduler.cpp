@@ -14,6 +14,7 @@ constexpr Duration kStallBackoffDelay = 750ms;
 // A failure that starves the viewer may have taken most of the pool, so at first it probes all of its candidates.
 constexpr int kSweepProbeCount = 12;
 constexpr Duration kSweepDuration = 1s;
+constexpr int kListSweepRoundCount = 8;  // For a list of seeders of which none has answered yet.
 // A starvation this soon after the last one continues it, and does not restart the backoff.
 constexpr Duration kStarvationWindow = 1s;
 // An epoch's first commit follows its start within about two segments.
@@ -87,6 +88,9 @@ void ProbeScheduler::send_probes(TimePoint now, bool is_urgent, bool needs_grant
         std::ranges::any_of(state.paths, [](const auto& path) { return path->get_status().load.is_draining; });
     if (shortage == Shortage::kRate && has_failed_sender && now - urgency_start_time_ < kSweepDuration)
       probe_count = kSweepProbeCount;
+    // The first probes have shown that few entries of the list are live.
+    if (senders_.get_contact().get_contact_time() == kDistantPast && now - urgency_start_time_ > kSweepDuration)
+      probe_count = std::max(probe_count, senders_.get_pool().get_candidate_count() / kListSweepRoundCount);
     senders_.get_pool().send_probes(now, senders_.get_fetcher(),
                                     budget_.take_probes(now, probe_count, now - urgency_start_time_), shortage,
                                     /*is_urgent=*/true);

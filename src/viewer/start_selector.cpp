@@ -135,8 +135,10 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
   const std::optional<StreamOrigin> origin = find_awaited_origin(now, newest);
   if (origin && origin->position > 0s && origin->position == published_.position) return published_.segment;
   if (origin && std::cmp_less(newest.segment - newest.epoch, kMaxInitialDuration / newest.target_duration)) {
-    // Only a commit shows the stream's rate, but a short live delay leaves no time to wait for it.
+    // Only a commit shows the stream's rate, but a short live delay leaves no time to wait for it. That commit
+    // also shortens an automatic delay to what a download needs that has not waited.
     const bool can_wait =
+        !adapts_live_delay_ &&
         state.compute_round_count(std::max(now, origin->ingest_time + segment_duration) + transfer_duration,
                                   schedule_.compute_deadline(origin->ingest_time)) >= 3;
     return can_wait && published_.segment == 0 ? std::nullopt : std::optional(newest.epoch);

@@ -15,7 +15,8 @@ struct StreamOrigin {
 // Chooses the segment with which a viewer starts.
 class StartSelector {
  public:
-  StartSelector(const DeadlineSchedule& schedule, ViewerFetcher& fetcher) : schedule_(schedule), fetcher_(fetcher) {}
+  StartSelector(const DeadlineSchedule& schedule, ViewerFetcher& fetcher, bool adapts_live_delay = false)
+      : schedule_(schedule), fetcher_(fetcher), adapts_live_delay_(adapts_live_delay) {}
 
   void add_welcome(TimePoint now, const Welcome& welcome);
   // A seeder does not carry the stream. That counts like a Welcome without a commit, unless the first Welcome refutes
@@ -45,6 +46,7 @@ class StartSelector {
 
   const DeadlineSchedule& schedule_;
   ViewerFetcher& fetcher_;
+  bool adapts_live_delay_;
   SegmentDescriptor published_;                    // Of the newest commit.
   std::optional<SegmentNumber> keyframe_segment_;  // The latest, unless every segment seems to have one.
   int keyframe_period_ = 1;                        // In segments.

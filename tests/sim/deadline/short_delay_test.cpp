@@ -160,6 +160,47 @@ TEST(ShortDelayTest, SegmentsThatATakeoverPublishesTooLateAreReportedAsUnpublish
   for (const auto& [time, skip] : skips) EXPECT_NE(skip.reason, SkipReason::kLate);
 }
 
+// An expected failure: the automatic delay has no reserve for a takeover.
+TEST(ShortDelayTest, KnownIssueTakeoverCostsMediaAtTheAutomaticDelay) {
+  const std::string scenario = make_scenario(R"(segment_duration_ms = 100, live_delay_ms = "auto")", "rtt_ms = 30",
+                                             R"({at_s = 18.4, action = "kill", target = "publisher"})", 22);
+  const SimulationResult result =
+      simulate_scenario(scenario + "\npublisher = {standby = true, standby_offset_ms = -300}");
+  Duration skipped_duration{};
+  for (const auto& [time, skip] : result.find_events<SkippedEvent>(result.world.get_viewers().begin))
+    skipped_duration += skip.duration;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_duration, 0s), "skipped_duration");
+  EXPECT_LE(skipped_duration, 2500ms);
+}
+
+TEST(ShortDelayTest, AutomaticDelayPlaysTheStartOfAnAwaitedStream) {
+  for (const int site_rtt_ms : {20, 150}) {
+    for (const int segment_duration_ms : {250, 500, 1000}) {
+      for (const std::string_view link : {"rtt_ms = 1", "rtt_ms = 100, loss_percent = 2", "rtt_ms = 300"}) {
+        const std::string scenario = fmt::format(R"(duration_s = 8
+            sites = {{rtt_ms = {}}}
+            publisher = {{site = "stadium"}}
+            seeders = [{{name = "edge", site = "city", count = 4, upload_cap_mbps = 100}}]
+            viewers = [{{name = "home", site = "city", count = 3, {}}}]
+            [stream]
+            bitrate_kbps = 600
+            segment_duration_ms = {}
+            keyframe_interval_s = 2
+            live_delay_ms = "auto"
+            input = "file")",
+                                                 site_rtt_ms, link, segment_duration_ms);
+        const SimulationResult result = simulate_scenario(scenario);
+        for (const NodeIndex viewer : result.world.list_target_nodes("home")) {
+          EXPECT_EQ(result.find_events<SkippedEvent>(viewer).size(), 0U) << scenario;
+          const auto plays = result.find_events<PlayedEvent>(viewer);
+          ASSERT_FALSE(plays.empty()) << scenario;
+          EXPECT_EQ(plays.front().second.segment.commit.descriptor.position, 0s) << scenario;
+        }
+      }
+    }
+  }
+}
+
 TEST(ShortDelayTest, CheckerHoldsAViewerToTheDelayThatItHasReported) {
   const std::string scenario = make_scenario(kAutomaticStream, "rtt_ms = 30");
   const auto report_half = [](LiveDelayEvent event) {

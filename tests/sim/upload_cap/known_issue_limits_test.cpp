@@ -57,15 +57,5 @@ TEST(KnownIssueLimitsTest, FaultyStreamTakesTheCapacityForAFailover) {
   expect_known_skips(count_skips(result, "home"), 200);
 }
 
-TEST(KnownIssueLimitsTest, AutomaticDelaySkipsTheStartOfADistantPublishersStream) {
-  const SimulationResult result = simulate_scenario(R"(duration_s = 10
-      stream = {bitrate_kbps = 600, keyframe_interval_s = 2, live_delay_ms = "auto", input = "file"}
-      sites = {rtt_ms = 150}
-      publisher = {site = "stadium"}
-      seeders = [{name = "edge", site = "city", count = 4, upload_cap_mbps = 100}]
-      viewers = [{name = "home", site = "city", count = 3}])");
-  expect_known_skips(count_skips(result, "home"), 12);
-}
-
 }  // namespace
 }  // namespace braidcast
