@@ -139,6 +139,7 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   const bool has_new_input = std::exchange(last_arrival_time_, input.last_arrival_time) != input.last_arrival_time;
   if (registry_.get_live_count() < kMinHolderCount) {
     contact_start_time_ = sole_input_start_time_ = kNever;
+    input_reports_.record_lost_contact();
     is_start_delayed_ = false;
     state_ = kLackingSeeders;
     return std::nullopt;
@@ -147,10 +148,9 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   // The last frame before an outage is released seconds later, at the active publisher too.
   if (has_new_input && (input.has_ended || input.is_flowing(now)))
     sole_input_start_time_ = std::min(sole_input_start_time_, now);
-  if (is_reported(PublisherActivity::kIngesting)) {
-    sole_input_start_time_ = kNever;
-    other_input_time_ = now;
-  }
+  const bool has_input_report = is_reported(PublisherActivity::kIngesting);
+  if (has_input_report) sole_input_start_time_ = kNever;
+  input_reports_.update_reports(now, registry_.get_registrations(), has_input_report);
   const bool is_other_confirmed =
       is_reported(PublisherActivity::kIdle) && now - contact_start_time_ >= kStandbyConfirmationDelay;
   const bool has_stream_ended =
@@ -206,7 +206,7 @@ EpochState EpochController::select_state(TimePoint now, const InputState& input,
   if (now - contact_start_time_ < kLearningDelay) return kLearning;
   if (input.is_in_missed_stream) return kAwaitingInput;
   if (input.follows_other_broadcast && newest_commit_ && !newest_commit_->flags.is_end_of_stream &&
-      now - other_input_time_ < kOtherBroadcastDelay)
+      !input_reports_.has_silence_lasted(now, kOtherBroadcastDelay))
     return kAwaitingBroadcastEnd;
 
   const auto is_named = [&](StandbyId flags) {
@@ -361,6 +361,7 @@ void EpochController::begin_epoch(StreamTime stream_time, SegmentNumber previous
   sign_record(record, signer_);
   epoch_record_ = record;
   contact_start_time_ = sole_input_start_time_ = kNever;
+  input_reports_ = {};
   is_on_standby_ = is_start_delayed_ = false;
   has_seen_stream_ = true;
 }

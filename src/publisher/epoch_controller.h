@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/random.h"
+#include "publisher/input_report_monitor.h"
 #include "publisher/seeder_registry.h"
 
 namespace braidcast {
@@ -145,6 +146,7 @@ class EpochController {
   const SeederRegistry& registry_;
   Verifier verifier_;
   Random random_;
+  InputReportMonitor input_reports_;
   EpochState state_ = EpochState::kLackingSeeders;
   std::optional<EpochRecord> epoch_record_;
   SegmentNumber saved_number_ = config_.saved_epoch;
@@ -158,7 +160,6 @@ class EpochController {
   TimePoint contact_start_time_ = kNever;       // Since when it has had enough seeders and no epoch.
   TimePoint sole_input_start_time_ = kNever;    // Its first input since the active publisher has had none.
   TimePoint other_active_time_ = kDistantPast;  // When the seeders last reported another publisher.
-  TimePoint other_input_time_ = kDistantPast;   // The same for one with input.
   TimePoint primary_wait_time_ = kDistantPast;  // When it last waited for a primary to start.
   TimePoint primary_wait_start_time_ = kNever;
   TimePoint step_down_time_ = kDistantPast;

@@ -132,9 +132,14 @@ bool InputSequencer::is_file_abandoned(TimePoint now) const {
   const Commit& newest = *tracker_.get_newest_commit();
   const auto is_other_input_after_last = [&](const StreamTracker::Record& record) {
     const Commit& commit = record.commit;
-    return commit.descriptor.previous_epoch_last_segment == descriptor.segment &&
-           ((commit.file_fingerprint != 0 && commit.flags.is_end_of_stream) ||
-            is_other_broadcast(config_.broadcast_id, commit));
+    const SegmentNumber predecessor = commit.descriptor.previous_epoch_last_segment;
+    if (predecessor == descriptor.segment && commit.file_fingerprint != 0 && commit.flags.is_end_of_stream) return true;
+    // On the other side of a split, it has not seen the last segments.
+    const bool has_displaced_stream = predecessor < descriptor.segment &&
+                                      commit.descriptor.segment > descriptor.segment &&
+                                      commit.history.ended_timeline != descriptor.timeline;
+    return is_other_broadcast(config_.broadcast_id, commit) &&
+           (predecessor == descriptor.segment || has_displaced_stream);
   };
   return (newest.flags.is_end_of_stream || newest.history.ended_timeline >= descriptor.timeline) &&
          tracker_.find_record(is_other_input_after_last) == nullptr;

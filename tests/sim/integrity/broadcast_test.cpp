@@ -96,6 +96,58 @@ TEST(BroadcastTest, StandbyOfTheRunningBroadcastPrecedesTheNextBroadcast) {
   }
 }
 
+// Publisher 1 is on the side of the seeders 3, 5 and 7, and publisher 0 on that of the others.
+TEST(BroadcastTest, WaitingBroadcastThatIsCutOffFromMostSeedersKeepsWaiting) {
+  for (const InputKind kind : {kFile, kNetwork}) {
+    for (const std::size_t seeder_count : {6, 7, 41}) {
+      for (const Duration split_duration : {3s, 12s}) {
+        const SuccessionResult result = simulate_succession(
+            {.publishers = {make_broadcast(1, kNetwork, -1s, 40s), make_broadcast(2, kind, 3s, 40s)},
+             .duration = 12s + split_duration,
+             .split_start_time = 8s,
+             .split_end_time = 8s + split_duration,
+             .seeder_count = seeder_count});
+        EXPECT_EQ(sum_published_duration(result, 2), 0s) << seeder_count << '\n' << result.log;
+      }
+    }
+  }
+}
+
+TEST(BroadcastTest, WaitingBroadcastDoesNotTakeAnOutageOfThePoolForAnEnd) {
+  for (const bool is_pause : {false, true}) {
+    for (Duration end_time = 10s; end_time < 14s; end_time += 330ms) {
+      SuccessionPlan plan{.publishers = {make_broadcast(1, kNetwork, -1s, 40s), make_broadcast(2, kFile, 3s, 40s)},
+                          .outage_start_time = 8s,
+                          .outage_end_time = end_time / kFrameDuration * kFrameDuration,
+                          .is_outage_pause = is_pause};
+      plan.publishers[0].link_delay = 150ms;
+      const SuccessionResult result = simulate_succession(plan);
+      EXPECT_EQ(sum_published_duration(result, 2), 0s) << end_time / 1ms << '\n' << result.log;
+    }
+  }
+}
+
+// Most seeders are on the side of the waiting broadcast, which cannot tell the split from a failure.
+TEST(BroadcastTest, FileThatASplitHasDisplacedPublishesItsRest) {
+  for (const Duration split_duration : {3s, 6s}) {
+    const SuccessionResult result =
+        simulate_succession({.publishers = {make_broadcast(2, kFile, 3s, 10s), make_broadcast(1, kFile, -1s, 25s)},
+                             .duration = 50s,
+                             .split_start_time = 8s,
+                             .split_end_time = 8s + split_duration,
+                             .viewer_outlives_stream = true,
+                             .seeder_count = 7});
+    EXPECT_EQ(sum_published_duration(result, 2), 10s) << result.log;
+    EXPECT_GE(sum_published_duration(result, 1), 25s) << result.log;
+    for (const std::size_t index : {0, 1}) EXPECT_EQ(result.exits.at(index).error, "") << result.log;
+    std::map<std::uint32_t, std::int32_t> last_indexes;
+    for (const auto& played : result.played_frames)
+      EXPECT_GE(played.frame.index, std::exchange(last_indexes[played.frame.encoder], played.frame.index + 1));
+    EXPECT_GE(sum_played_duration(result, 1) + sum_played_duration(result, 2) + result.skipped_duration, 35s);
+    EXPECT_LE(result.skipped_duration, split_duration) << result.log;
+  }
+}
+
 TEST(BroadcastTest, IdOfAStreamThatAnotherHasFollowedBeginsTheNextStream) {
   for (const Duration start_time : {7s, 12s, 50s}) {
     const SuccessionResult result =

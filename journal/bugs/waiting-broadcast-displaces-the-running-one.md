@@ -1,0 +1,22 @@
+# A waiting broadcast displaced the running one after a split or a pool's restart
+
+Found by an independent test on real processes. A file with the next `--broadcast-id` waited in one of three sites. That site was cut off for 3 s, and afterwards the whole pool played the file instead of the live match. A restart of the seeders
+did the same to about half of six streams. If the match was a file too, its publishers then exited with status 5, and 14 of its 25 s were never published, which was a regression of 0.4.1.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| The split | The waiting publisher began after 1.5 s without a report of input, by the votes of the three seeders that it still reached. Its epoch was the higher one. | `InputReportMonitor` counts that time only while most of the seeders that voted during the broadcast are live. |
+| The restart | The 1.5 s had elapsed during the outage. | They begin again at each contact. |
+| The abandoned file | It was spared only if the other broadcast named its very last segment as the predecessor. Across a split, that names an earlier one. | Any earlier predecessor counts, unless the other broadcast has seen the file's stream end. |
+
+A standby still takes over in a minority, because both sides then publish the same media. Only another broadcast needs the majority.
+
+**Options.** Comparing the count of live seeders with its peak fails in a large pool, whose slow heartbeats expire after the 1.5 s. Comparing the present voters fails too, since seeders of the minority replace the lost voters while the last reports
+of input are still arriving. The sample is therefore 3 to 6 s old. A timeout after which the minority begins anyway would only move the fault to longer splits. Letting the older broadcast win when the network heals would cut off the other one for its side's viewers.
+
+**Cost.** If half of the seeders fail for good together with an unended broadcast, the next publisher waits until it is restarted. A publisher that starts after an unended broadcast of another name waits 1.5 s from its first contact.
+
+**What remains.** If the running broadcast's publishers are all in the minority, the waiting one begins, as it must if they have failed. A displaced file then follows it. Once, after two restarts of the pool, a displaced live broadcast continued its own
+timeline, and a viewer reported a gap of 20 s for 11 s. That was not traced, and the displacement that led to it no longer occurs there.
+
+**Tests.** `BroadcastTest.WaitingBroadcastThatIsCutOffFromMostSeedersKeepsWaiting`, `WaitingBroadcastDoesNotTakeAnOutageOfThePoolForAnEnd` and `FileThatASplitHasDisplacedPublishesItsRest`. The tester's three scripts pass.
