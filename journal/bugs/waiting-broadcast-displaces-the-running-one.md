@@ -20,3 +20,13 @@ of input are still arriving. The sample is therefore 3 to 6 s old. A timeout aft
 timeline, and a viewer reported a gap of 20 s for 11 s. That was not traced, and the displacement that led to it no longer occurs there.
 
 **Tests.** `BroadcastTest.WaitingBroadcastThatIsCutOffFromMostSeedersKeepsWaiting`, `WaitingBroadcastDoesNotTakeAnOutageOfThePoolForAnEnd` and `FileThatASplitHasDisplacedPublishesItsRest`. The tester's three scripts pass.
+
+## A displaced file repeated 9 s after a long broadcast
+
+The same tester paused a file's publisher for 3 s, so that the waiting broadcast began. If that had over 512 segments, the file then resumed 9 s early, with no report and exit status 0. With 0.4.0 it lost its rest instead.
+
+**Cause.** `StreamTracker` evicted the file's own last commit, and the file then began at its oldest buffered segment.
+
+**Fix.** A finite input keeps its newest own commit, and the next commit, which shows that another broadcast stopped it. Without the second, a takeover within that broadcast would have made the file look abandoned.
+
+**Test.** `BroadcastTest.DisplacedFileContinuesAtItsNextByteAfterALongBroadcast`. The tester's script passes.

@@ -31,7 +31,9 @@ void StreamTracker::add_commit(const Commit& commit) {
     }
   }
   if (records_.size() <= kMaxRecordCount) return;
-  records_.erase(records_.begin());
+  // However long another input runs, a file needs its own last commit, and the next one for why its stream stopped.
+  const bool keeps_position = config_.is_input_finite && find_record(&Record::is_locked) == &records_.begin()->second;
+  records_.erase(std::next(records_.begin(), keeps_position ? 2 : 0));
   clock_offsets_.erase(clock_offsets_.begin(),
                        clock_offsets_.lower_bound(records_.begin()->second.commit.descriptor.epoch));
 }

@@ -172,6 +172,22 @@ TEST(BroadcastTest, FileThatAnotherBroadcastHasDisplacedContinuesAfterThat) {
   }
 }
 
+// The other broadcast has more segments than a publisher remembers, and changes its publisher.
+TEST(BroadcastTest, DisplacedFileContinuesAtItsNextByteAfterALongBroadcast) {
+  SuccessionPlan plan{.publishers = {make_broadcast(1, kFile, 0s, 20s), make_broadcast(2, kFile, 7s, 560s),
+                                     make_broadcast(2, kFile, 7s, 560s)},
+                      .duration = 600s,
+                      .viewer_outlives_stream = true};
+  plan.publishers[0].disconnect_time = 11700ms;
+  plan.publishers[0].reconnect_time = 17s;
+  plan.publishers[1].kill_time = 24s;
+  plan.publishers[2].is_standby = true;
+  const SuccessionResult result = simulate_succession(plan);
+  EXPECT_EQ(sum_published_duration(result, 1), 20s) << result.log;
+  EXPECT_EQ(sum_played_duration(result, 1), 20s) << result.log;
+  EXPECT_EQ(result.exits.at(0).error, "");
+}
+
 // The files start at any time, and some of their publishers are stopped.
 TEST(BroadcastTest, RandomBroadcastsPlayEachPublishedFrameOnceAndExitTruthfully) {
   for (int seed = 1; seed <= get_seed_count(20); ++seed) {
