@@ -40,6 +40,8 @@ def check_seed(arguments: argparse.Namespace, seed: int) -> SimulationResult:
         scenario["stream"] = scenario.get("stream", {}) | {"segment_duration_ms": arguments.segment_duration_ms}
     if arguments.automatic_delay:
         scenario["stream"] = scenario.get("stream", {}) | {"live_delay_ms": "auto"}
+    if arguments.named_stream and "streams" not in scenario and scenario.get("stream", {}).get("input") != "file":
+        scenario["streams"] = [{"name": "league/match"}]
     if arguments.policy:
         scenario["viewers"] = [group | {"policy": arguments.policy} for group in scenario["viewers"]]
     result = simulate_scenario(arguments.braidcast, scenario)
@@ -76,6 +78,7 @@ def main() -> int:
                         "or failures of publishers on looping feeds, with some or only late copies")
     parser.add_argument("--vary-feeds", action="store_true",
                         help="also draw loops, still pictures, stalls, encoder restarts and late copies")
+    parser.add_argument("--named-stream", action="store_true", help="give a live default stream a name")
     parser.add_argument("--segment-duration-ms", type=int, help="of every stream")
     parser.add_argument("--automatic-delay", action="store_true", help="replace each scenario's live delay with auto")
     parser.add_argument("--policy", help="fetch policy of every viewer")

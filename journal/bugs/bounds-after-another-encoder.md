@@ -13,4 +13,4 @@ and less input "contradicted" a declared one.
 
 **Not fixed.** A slower undeclared encoder repeats pictures. No bounds describe that, and avoiding it would omit 12 s at every takeover between encoders, where the promise is one keyframe interval.
 
-**Tests.** `SuccessionTest.BoundsCoverTheUndeclaredDelayOfAnotherEncoder`, `DeclaredDelayOfAnotherEncoderKeepsTheBoundsNarrow` and `KnownIssueSlowerBackupEncoderRepeatsPictures`.
+**Tests.** `SuccessionTest.BoundsCoverTheUndeclaredDelayOfAnotherEncoder`, `DeclaredDelayOfAnotherEncoderKeepsTheBoundsNarrow` and `EqualHistoriesTest.KnownIssueSlowerBackupEncoderRepeatsPictures`, which has the two histories.

@@ -7,6 +7,14 @@ Recorded as a limit, and shown on real processes by an independent test (`file_a
 **Fix.** The offsets of a live stream's first run count from its first byte, so they are the file's if the feed was sent from the start of that file. One seek and one digest decide, as for a file's run. The gap stays unknown, because
 the feed may have been a later iteration of a loop.
 
-**Not fixed.** A live stream that joined the feed later, or has had a gap, is at an unknown offset. Finding it needs a bisection by timestamps, with a fallback for files whose timestamps jump. That was not tried.
+**Second fix.** A live stream that joined the feed later, or has had a gap, is at an unknown offset. Before a file breaks a live run, its publisher now bisects it for the newest commit's timestamp, with the seeks that it already had.
+A digest that matches at a commit's timestamp gives the displacement of the whole run. Without one, the file returns to where it would have continued.
 
-**Tests.** `SuccessionTest.FileContinuesALiveFeedThatBeganWithItsFirstByte` and `KnownIssueFileRepeatsALiveFeedThatWasJoinedLater`.
+The first version asked the reader for one segment at a time, which a reader that works in batches did at real time, so the search met its timeout. A probe now asks for 2 s.
+
+**Cost.** A fallback file with other content takes over after the search, once for each live run.
+
+**Not fixed.** A bisection can miss the commit in a file whose timestamps jump backward. A scan of the whole file was removed earlier, because it stopped the stream for as long as it took to read.
+
+**Tests.** `SuccessionTest.FileContinuesALiveFeedThatBeganWithItsFirstByte`, `FileContinuesALiveFeedAtAnyOffset`, `OtherFileWithTheTimestampsOfALiveFeedPlaysFromItsStart` and
+`KnownIssueFileWhoseTimestampsJumpRepeatsALiveFeedThatWasJoinedLater`.

@@ -19,3 +19,5 @@ and the publisher does not know its viewers' delays.
 
 **Tests.** `SuccessionTest.StandbyPublishesAllInputThatWaitedForAFailedPrimary`, `WaitForAnAbsentPrimaryCostsNoSegmentAtAShortLiveDelay`
 and `WaitForAnAbsentPrimaryDoesNotDelayAFeedWhoseStartHasExpired`.
+
+Live input [no longer gets later deadlines](backlog-played-after-its-deadline.md), which replaced the first two of these tests.

@@ -11,4 +11,4 @@ for its comparison had caused it.
 
 **Cost.** A standby whose feed is over 3 s earlier also catches up at a higher rate now, instead of skipping.
 
-**Test.** `SuccessionTest.StandbyContinuesTheBacklogOfItsPredecessor`.
+**Test.** `SuccessionTest.StandbyContinuesANewFeedAfterARestartOfAllServers`. A publisher's own wait [no longer makes a backlog](backlog-played-after-its-deadline.md).

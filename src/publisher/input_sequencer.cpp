@@ -15,7 +15,7 @@ constexpr Duration kMaxInputLag = 500ms;
 constexpr int kInverseLagDecay = 2000;
 // A file follows the commits, so it needs less of its past than a live feed.
 constexpr Duration kMaxFileLead = 4s;
-// Input that has waited for the resume point is published at 1.5 times real time.
+// A file that has waited, or a copy that is earlier than the stream, is published at 1.5 times real time.
 constexpr int kInverseBacklogDecay = 3;
 // From the publication of a segment until a heartbeat has brought its commit to a distant publisher.
 constexpr Duration kMaxNewCommitAge = 1s;
@@ -37,7 +37,6 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   epoch_start_offset_ = buffer_.get_end_offset();
   known_segment_ = tracker_.get_records().empty() ? 0 : tracker_.get_records().rbegin()->first;
   ingest_time_ = kDistantPast;
-  wait_start_time_ = kNever;
   primary_wait_start_time_ = wait_start_time;
   update_locks(now);
   if (const Commit* own = find_own_predecessor(now);
@@ -87,7 +86,7 @@ const Commit* InputSequencer::find_own_predecessor(TimePoint now) const {
 void InputSequencer::end_epoch() {
   if (!has_missed_timeline_start()) resume_offset_ = UINT64_MAX;
   withdraw_all_segments();
-  epoch_ = 0;
+  epoch_ = early_predecessor_ = 0;
   is_retrying_ = is_next_commit_late_ = false;
   delivery_monitor_.end_epoch();
 }
@@ -95,7 +94,7 @@ void InputSequencer::end_epoch() {
 void InputSequencer::update_locks(TimePoint now) {
   if (has_resumed()) return;
   tracker_.update_locks(now);
-  if (config_.file && !has_input_ended_) cursor_.update_target();
+  if (config_.file && !has_input_ended_) cursor_.update_target(now);
 }
 
 void InputSequencer::check_confirmations(TimePoint now, const SeederRegistry& registry) {
@@ -173,12 +172,32 @@ void InputSequencer::record_commit(TimePoint now, const Commit& commit) {
            commit.descriptor.ingest_time - each.descriptor.ingest_time > config_.max_segment_age;
   });
   own_commits_.push_back(commit);
+  if (early_predecessor_ != 0) check_early_takeover(commit);
   const bool is_late =
       std::exchange(is_next_commit_late_, false) || now - location.ingest_time > config_.max_segment_age;
   delivery_monitor_.record_commit(now, commit, location.offer_time, is_late);
   predecessor_ = make_predecessor(now, commit, std::nullopt);
   is_retrying_ = false;
   resume_offset_ = UINT64_MAX;
+}
+
+// Whole iterations that a takeover has omitted leave the same bytes as if they were omitted at any later point of the
+// loop, so their gap can wait for the loop to show.
+void InputSequencer::check_early_takeover(const Commit& commit) {
+  const auto is_recent = [&](const StreamTracker::Record& record) {
+    const SegmentDescriptor& descriptor = record.commit.descriptor;
+    return descriptor.segment <= early_predecessor_ && descriptor.timeline == commit.descriptor.timeline &&
+           commit.descriptor.position - descriptor.position <= kUnknownLag.max;
+  };
+  const auto is_earlier_iteration = [&](const StreamTracker::Record& record) {
+    return is_recent(record) && record.is_repeated && record.commit.digest == commit.digest;
+  };
+  if (tracker_.find_record(is_earlier_iteration) != nullptr) {
+    placement_.position_error.add_gap({0s, 0s, kUnknownLag.max});
+  } else if (tracker_.find_record(is_recent) != nullptr) {
+    return;
+  }
+  early_predecessor_ = 0;
 }
 
 void InputSequencer::withdraw_stale_segments(TimePoint now) {
@@ -259,9 +278,11 @@ bool InputSequencer::resume_stream(TimePoint now) {
     cut_input_after(last->commit);
   const std::optional<Succession> point =
       plan_succession({config_, buffer_, tracker_, now, resume_offset_}, predecessor_);
-  if (!buffer_.get_segments().empty()) wait_start_time_ = std::min(wait_start_time_, now);
   if (!point) return false;
   const Commit* commit = predecessor_ ? &predecessor_->commit : nullptr;
+  if (commit != nullptr && config_.file && !has_input_ended_ &&
+      cursor_.begin_search(*commit, config_.file->size, point->offset, now + config_.max_segment_age))
+    return false;
   // A timeout of the predecessor's segmenter may have cut where this one's has not.
   if (commit != nullptr) cut_input_after(*commit);
   // The input has ended with nothing to add, and the viewers must still learn of the end.
@@ -272,6 +293,7 @@ bool InputSequencer::resume_stream(TimePoint now) {
   const bool has_previous = continues_timeline || (commit != nullptr && commit->flags.is_end_of_stream);
   const bool is_restart = std::exchange(resume_offset_, point->offset) == point->offset;
   offset_ = succession_offset_ = point->offset;
+  if (point->may_be_early) early_predecessor_ = commit->descriptor.segment;
   if (point->is_irregular) buffer_.record_timestamp_jump();
   // A new timeline includes a gap at the very start of the input.
   const InputSegment& segment = *buffer_.find_segment(point->offset);
@@ -339,33 +361,24 @@ bool InputSequencer::is_continuation_overdue(TimePoint now, const Predecessor& p
   return announced_time - (announced_segment_.position - commit.get_end_position()) < get_min_ingest_time(now);
 }
 
+// Live input is never due later than at this publisher or at its predecessor, however long it has waited.
 void InputSequencer::set_backlog_delay(TimePoint now, const Succession& point) {
   const InputSegment& segment = *buffer_.find_segment(point.offset);
-  // A feed that turns out to be no copy must not lose the media that has waited for that comparison.
-  const TimePoint arrival_time = segment.get_ingest_time();
-  wait_start_time_ = std::max(wait_start_time_, arrival_time);
-  const bool is_overdue = !config_.file && arrival_time < get_min_ingest_time(now);
-  // Without regular timestamps, the comparison takes so long that the stream must return to the live edge.
-  const bool keeps_backlog = !point.is_irregular || !predecessor_.value().commit.flags.has_irregular_timestamps;
-  backlog_delay_ = is_overdue && keeps_backlog ? std::min(now - wait_start_time_, kMaxCopyLag) : 0s;
-  const auto raise_delay = [&](Duration delay) {
-    if (delay <= backlog_delay_) return;
-    backlog_delay_ = std::min(delay, kMaxCopyLag);
-    wait_start_time_ = arrival_time;
-  };
-  // The wait for a primary must not shorten the viewers' time to fetch a segment. Input whose start had expired before
-  // that wait is joined at the live edge instead. A running stream keeps its deadlines unless that would lose media.
-  if (const TimePoint start_time = std::exchange(primary_wait_start_time_, kNever);
-      start_time != kNever && (!point.gap || is_overdue) && segment.is_finished() &&
-      arrival_time >= get_min_ingest_time(start_time)) {
-    raise_delay(now - std::max(start_time, segment.finish_time));
-  }
-  // A successor must not lose the media that its predecessor had yet to catch up with.
-  if (is_overdue && point.gap && predecessor_ && predecessor_->ingest_time) {
+  const TimePoint arrival_time = backlog_start_time_ = segment.get_ingest_time();
+  const TimePoint wait_start_time = std::exchange(primary_wait_start_time_, kNever);
+  Duration delay{};
+  if (config_.file) {
+    // A file has no live edge, so the wait for a primary need not shorten the viewers' time to fetch a segment.
+    if (wait_start_time != kNever && !point.gap && segment.is_finished() &&
+        arrival_time >= get_min_ingest_time(wait_start_time))
+      delay = now - std::max(wait_start_time, segment.finish_time);
+  } else if (arrival_time < get_min_ingest_time(now) && point.gap && predecessor_ && predecessor_->ingest_time) {
+    // An earlier copy of the feed starts from the deadlines of the later one, which the viewers have followed.
     const Duration distance = predecessor_->commit.duration + point.gap->duration;
-    const Duration delay = std::min(*predecessor_->ingest_time + distance, now) - arrival_time;
-    if (delay > kMaxInputLag) raise_delay(delay);
+    const Duration lead = std::min(*predecessor_->ingest_time + distance, now) - arrival_time;
+    if (lead > kMaxInputLag) delay = lead;
   }
+  backlog_delay_ = std::clamp<Duration>(delay, 0s, kMaxCopyLag);
 }
 
 void InputSequencer::add_segment_gap(const InputSegment& segment) {
@@ -429,7 +442,7 @@ void InputSequencer::skip_segment(const InputSegment& segment) {
 }
 
 Duration InputSequencer::compute_backlog_delay(TimePoint time) const {
-  return std::clamp<Duration>(backlog_delay_ - (time - wait_start_time_) / kInverseBacklogDecay, 0s, backlog_delay_);
+  return std::clamp<Duration>(backlog_delay_ - (time - backlog_start_time_) / kInverseBacklogDecay, 0s, backlog_delay_);
 }
 
 TimePoint InputSequencer::remove_input_lag(TimePoint time) const {

@@ -98,13 +98,15 @@ class InputSequencer {
   void add_segment_gap(const InputSegment& segment);
   // Whether viewers may have skipped the media after `predecessor` under the number that its publisher gave it.
   [[nodiscard]] bool is_continuation_overdue(TimePoint now, const Predecessor& predecessor) const;
+  // Adds a gap from 0 once the own `commit` shows that `early_predecessor_` was in a loop.
+  void check_early_takeover(const Commit& commit);
   void set_backlog_delay(TimePoint now, const Succession& point);
   void open_segment(TimePoint now, const InputSegment& segment);
   void finish_segment(TimePoint now, const InputSegment& segment);
   void skip_segment(const InputSegment& segment);
   // The oldest ingest time that leaves viewers the time to fetch a segment.
   [[nodiscard]] TimePoint get_min_ingest_time(TimePoint now) const { return now - config_.max_segment_age * 3 / 4; }
-  // How long after its arrival at `time` input is due, because of the wait for the resume point.
+  // How long after its arrival at `time` input is due.
   [[nodiscard]] Duration compute_backlog_delay(TimePoint time) const;
   // Converts a time of arrival to the time that is signed.
   [[nodiscard]] TimePoint remove_input_lag(TimePoint time) const;
@@ -134,10 +136,11 @@ class InputSequencer {
   InputOffset resume_offset_ = UINT64_MAX;  // Until the first commit. A restart of the epoch keeps it.
   SegmentPlacement placement_;              // Of the open or the next segment.
   InputOffset succession_offset_ = 0;
-  Duration position_offset_{};  // The signed position minus that of the input.
+  SegmentNumber early_predecessor_ = 0;  // The one of a Succession that may_be_early, or 0.
+  Duration position_offset_{};           // The signed position minus that of the input.
   Duration input_lag_{};
-  TimePoint wait_start_time_ = kNever;    // Since when the input has waited for the resume point.
-  Duration backlog_delay_{};              // That wait, or the predecessor's delay, if it has cost a deadline.
+  TimePoint backlog_start_time_{};        // The arrival of the resume point.
+  Duration backlog_delay_{};              // How long after that it is due.
   TimePoint ingest_time_ = kDistantPast;  // Of the newest segment.
   TimePoint offer_time_{};                // Of that segment.
   bool is_retrying_ = false;

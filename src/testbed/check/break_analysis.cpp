@@ -109,6 +109,15 @@ bool BreakAnalysis::has_input_before(const Epoch& epoch, Duration duration) {
   });
 }
 
+bool BreakAnalysis::may_report_early_takeover(const Epoch& epoch, const MediaRange& range) const {
+  if (epoch.predecessor == nullptr || epoch.is_provable || epoch.knows_lag) return false;
+  const MediaTime time = epoch.first->media.start_time;
+  const EncoderPeriod* loop = source_.find_period(EncoderAction::kLoop, std::chrono::floor<Duration>(time));
+  // The commit that shows the loop follows the opening of the next segment.
+  return loop != nullptr && !has_input_before(epoch, kPromisedCopyLag + kLockDuration) && range.end_time > time &&
+         range.start_time <= time + loop->loop_duration + 3 * source_.get_segment_duration();
+}
+
 // SuccessionTest compares the two histories of each case.
 std::string BreakAnalysis::find_ambiguity(const MediaRange& previous, const MediaRange& next) const {
   if (undeclared_lag_ > kPromisedCopyLag) {
@@ -166,6 +175,10 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
   allowance.permits_break = unproven_count + hole_count > 0 || allowance.stall_duration > 0s;
   allowance.max_width =
       2 * kGapTolerance + 2 * kPromisedDatingError * (unproven_count + hole_count) + allowance.stall_duration;
+  if (std::ranges::any_of(epochs_, [&](const Epoch& epoch) { return may_report_early_takeover(epoch, range); })) {
+    allowance.permits_break = true;
+    allowance.max_width += kPromisedCopyLag + kPromisedDatingError;
+  }
   if (unproven_count == 0) return allowance;
   allowance.permits_new_broadcast =
       source_.is_file() && has_pool_restarted && !timeline_.get_config().keeps_publisher_state;

@@ -38,6 +38,8 @@ class BreakAnalysis {
 
   [[nodiscard]] bool can_know_lag(const Epoch& epoch) const;
   [[nodiscard]] bool can_prove_continuity(const Epoch& epoch) const;
+  // Whether it has begun in a loop with little input, and that loop first repeats about `range`.
+  [[nodiscard]] bool may_report_early_takeover(const Epoch& epoch, const MediaRange& range) const;
   [[nodiscard]] std::string find_ambiguity(const MediaRange& previous, const MediaRange& next) const;
   // Whether its publisher has had that much media up to the end of its predecessor, without a hole.
   [[nodiscard]] static bool has_input_before(const Epoch& epoch, Duration duration);

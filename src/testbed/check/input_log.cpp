@@ -16,7 +16,10 @@ std::optional<std::int64_t> InputLog::find_latest_occurrence(const SourceStream&
     const std::int64_t size = observation.size > 0 ? observation.size : segment.end_offset - segment.start_offset;
     for (const std::int64_t offset : {segment.end_offset - size, segment.start_offset}) {
       if (offset + size <= std::min(end_offset, observation.max_end_offset) &&
-          source.find_first_occurrence(offset + observation.sample_offset) == content_offset) {
+          source.find_first_occurrence(offset + observation.sample_offset) == content_offset &&
+          source.compute_arrival_time(observation.publisher_index,
+                                      source.compute_range({encoder_, offset}, size).start_time) <=
+              observation.max_arrival_time) {
         return offset;
       }
     }

@@ -1,5 +1,5 @@
 // What the testbed has fed to one publisher process. Where the bytes of the source repeat, this tells which of their
-// occurrences a numbered segment holds, without any position or time that the publisher states.
+// occurrences a numbered segment holds, without any position that the publisher states.
 #pragma once
 
 #include "testbed/check/source_stream.h"
@@ -15,6 +15,9 @@ class InputLog {
     std::int64_t sample_offset = 0;           // Of those bytes in the segment.
     std::int64_t size = 0;                    // 0 if unknown.
     std::int64_t max_end_offset = INT64_MAX;  // That of a live input when the segment was published.
+    // Its commit returns the time at which the testbed fed its first byte, which rules out the later occurrences.
+    MediaTime max_arrival_time = MediaTime::max();
+    int publisher_index = 0;
   };
 
   void add_input(SourcePosition position, std::int64_t size, bool starts_segment);

@@ -61,7 +61,12 @@ std::int64_t PublisherRecorder::locate_segment(NumberedSegmentRecord& segment, s
   if (!observed.has_sample) return input_log_.find_latest_cut(observed.input_segment_count, end_offset);
   SourcePosition position{observed.sample_position.encoder, observed.sample_position.offset - observed.sample_offset};
   if (source_.overlaps_loop(source_.compute_range(observed.sample_position, 1))) {
-    position.offset = input_log_.find_latest_occurrence(source_, observed, end_offset).value_or(position.offset);
+    std::optional<std::int64_t> offset = input_log_.find_latest_occurrence(source_, observed, end_offset);
+    // A commit whose time precedes every occurrence selects none.
+    InputLog::Observation undated = observed;
+    undated.max_arrival_time = MediaTime::max();
+    if (!offset) offset = input_log_.find_latest_occurrence(source_, undated, end_offset);
+    position.offset = offset.value_or(position.offset);
   }
   if (position.offset < 0) return 0;
   segment.media =
@@ -89,6 +94,15 @@ PublisherRecord PublisherRecorder::get_record() const {
   return record;
 }
 
+Duration PublisherRecorder::compute_arrival_time(const Commit& commit) const {
+  const CheckConfig& config = collector_.get_config(record_.stream_index);
+  const Duration declared_delay =
+      config.declares_feed_delays && source_.get_encoder(1) == 0
+          ? source_.get_feed_delay(record_.index) - std::min(source_.get_feed_delay(0), source_.get_feed_delay(1))
+          : 0s;
+  return commit.descriptor.ingest_time - config.stream_clock_origin - commit.ingest_delay + declared_delay;
+}
+
 void PublisherRecorder::record_event(TrueTime time, const Event& event) {
   if (const auto* started = std::get_if<IngestStartedEvent>(&event)) {
     const SegmentDescriptor& descriptor = started->descriptor;
@@ -104,7 +118,10 @@ void PublisherRecorder::record_event(TrueTime time, const Event& event) {
       segment->size_bytes = published->commit.media_size;
       ObservedSegment& observed = observations_.at(segment->segment);
       observed.size = segment->size_bytes;
-      if (!source_.is_file()) observed.max_end_offset = input_log_.get_end_offset();
+      if (source_.is_file()) return;
+      observed.max_end_offset = input_log_.get_end_offset();
+      observed.max_arrival_time = compute_arrival_time(published->commit) + kGapTolerance;
+      observed.publisher_index = record_.index;
     }
   } else if (std::holds_alternative<FinishedEvent>(event)) {
     record_.finish_time = to_record_time(time);

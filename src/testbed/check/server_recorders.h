@@ -33,6 +33,8 @@ class PublisherRecorder {
   };
 
   bool sample_segment(const Part& part);
+  // Of the first byte of a live segment, in true time.
+  [[nodiscard]] Duration compute_arrival_time(const Commit& commit) const;
   // Returns its offset in the source, or an upper bound if none of its bytes was seen.
   std::int64_t locate_segment(NumberedSegmentRecord& segment, std::int64_t end_offset) const;
 

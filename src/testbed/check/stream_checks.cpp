@@ -180,6 +180,20 @@ std::vector<PlayedContentRecord> merge_contents(const std::vector<PlayedContentR
 
 }  // namespace
 
+// A successor with an earlier copy of the feed keeps the deadlines of the later copy, which the viewers have followed.
+RecordTime compute_live_edge_deadline(const RunTimeline& timeline, const StreamSegment& segment) {
+  const SourceStream& source = timeline.get_config().source;
+  const int other_index = 1 - segment.publisher_index;
+  const Duration lead = source.get_feed_delay(other_index) - source.get_feed_delay(segment.publisher_index);
+  const auto is_of_other_publisher = [&](const StreamSegment& each) {
+    return each.is_published() && each.publisher_index == other_index;
+  };
+  const bool follows_later_copy =
+      lead > 0s && source.get_encoder(1) == 0 &&
+      std::ranges::any_of(timeline.find_numbered_segments(0, segment.segment), is_of_other_publisher);
+  return segment.deadline + (follows_later_copy ? to_record_time(lead) : RecordTime{});
+}
+
 void check_played_contents(const RunTimeline& timeline, ViolationLog& violations) {
   SegmentNumber highest_number = 0;
   for (const StreamSegment& segment : timeline.get_segments()) {
@@ -219,11 +233,11 @@ void check_played_contents(const RunTimeline& timeline, ViolationLog& violations
                                fmt::format("segment {} was played before it was published", content.segment));
     }
     // An empty end marker has no byte of the source that would date it.
-    if (!segment->media.is_empty() && content.late_play_count == 0 &&
-        last_time > segment->deadline + timeline.get_tolerance()) {
+    const RecordTime deadline = compute_live_edge_deadline(timeline, *segment);
+    if (!segment->media.is_empty() && content.late_play_count == 0 && last_time > deadline + timeline.get_tolerance()) {
       violations.add_violation(Promise::kLiveEdge, last_time,
                                fmt::format("segment {} was played {} ms after the deadline of its true ingest time",
-                                           content.segment, (last_time - segment->deadline).count()));
+                                           content.segment, (last_time - deadline).count()));
     }
   }
 }

@@ -200,9 +200,51 @@ TEST(SuccessionTest, FileContinuesALiveFeedThatBeganWithItsFirstByte) {
   }
 }
 
-TEST(SuccessionTest, KnownIssueFileRepeatsALiveFeedThatWasJoinedLater) {
-  if (sum_played_duration(simulate_file_after_live_feed(3s, 10s), 0) > 12s)
-    GTEST_SKIP() << "expected failure: the file plays from its start";
+// The live publisher joins its feed late, or loses 2 s of it. The file's publisher is a standby, or starts afterwards.
+TEST(SuccessionTest, FileContinuesALiveFeedAtAnyOffset) {
+  for (const PublisherPlan& feed : {PublisherPlan{.start_time = 3s}, {.feed_loss_time = 4s, .feed_return_time = 6s}}) {
+    for (const auto& [kill_time, file_start_time] :
+         {std::pair(9500ms, 10s), {9500ms, 7s}, {29500ms, 30s}, {29500ms, 20s}}) {
+      for (const bool is_read_in_batches : {false, true}) {
+        SCOPED_TRACE(fmt::format("start_time={} file_start_time={} is_read_in_batches={}", feed.start_time / 1s,
+                                 file_start_time / 1s, is_read_in_batches));
+        SuccessionPlan plan{{feed,
+                             {.kind = kFile,
+                              .start_time = file_start_time,
+                              .input_duration = 36s,
+                              .is_standby = file_start_time < kill_time,
+                              .is_read_in_batches = is_read_in_batches}},
+                            46s};
+        plan.publishers[0].kill_time = kill_time;
+        plan.publishers[0].input_duration = 36s;
+        const SuccessionResult result = simulate_succession(plan);
+        expect_exact_reports(result);
+        EXPECT_EQ(sum_played_duration(result, 0), feed.start_time > 0s ? 33s : 34s) << result.log;
+        EXPECT_TRUE(result.has_viewer_finished) << result.log;
+      }
+    }
+  }
+}
+
+TEST(SuccessionTest, OtherFileWithTheTimestampsOfALiveFeedPlaysFromItsStart) {
+  const SuccessionResult result =
+      simulate_succession({{{.start_time = 3s, .kill_time = 9500ms},
+                            {.kind = kFile, .start_time = 10s, .input_duration = 20s, .encoder = 1}},
+                           38s});
+  EXPECT_EQ(sum_played_duration(result, 1), 20s) << result.log;
+  expect_clean_end(result, 1);
+}
+
+// The bisection needs timestamps that ascend throughout the file.
+TEST(SuccessionTest, KnownIssueFileWhoseTimestampsJumpRepeatsALiveFeedThatWasJoinedLater) {
+  const PublisherPlan feed{.input_duration = 40s, .timestamp_reset_position = 18s};
+  SuccessionPlan plan{{feed, feed}, 62s};
+  plan.publishers[0].start_time = 3s;
+  plan.publishers[0].kill_time = 16'500ms;
+  plan.publishers[1].kind = kFile;
+  plan.publishers[1].start_time = 17s;
+  EXPECT_EQ(sum_played_duration(simulate_succession(plan), 0), 13s + 40s);
+  GTEST_SKIP() << "expected failure: the file plays from its start";
 }
 
 TEST(SuccessionTest, LiveCopyContinuesAFileAtTheNextByteBehindAnUnknownGap) {
@@ -361,7 +403,8 @@ TEST(SuccessionTest, SeedersReplaceAStaleRecordersCommitWithTheSavedEnd) {
 }
 
 // The second publisher must continue the file in the first history, and would have to begin it again in the second.
-TEST(SuccessionTest, WithoutAnyStateAnEndedAndAnInterruptedStreamGiveTheSameCommits) {
+// The interrupted stream must continue at 3 s, and the one after an ended stream must begin at 0.
+TEST(SuccessionTest, KnownIssueWithoutAnyStateAnEndedAndAnInterruptedStreamGiveTheSameCommits) {
   const auto list_later_commits = [](Duration kill_time) {
     SuccessionPlan plan{.publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = kill_time},
                                        {.kind = kFile, .start_time = 25s}},
@@ -379,6 +422,7 @@ TEST(SuccessionTest, WithoutAnyStateAnEndedAndAnInterruptedStreamGiveTheSameComm
   const std::vector<Commit> commits = list_later_commits(6500ms);
   EXPECT_EQ(commits.size(), 9);
   EXPECT_EQ(commits, list_later_commits(kNoTime));
+  GTEST_SKIP() << "expected failure: the stream that follows an ended one lacks the first 3 s of its file";
 }
 
 TEST(SuccessionTest, FeedThatWaitsForItsComparisonWithARestartedPoolLosesNothing) {
@@ -396,16 +440,16 @@ TEST(SuccessionTest, FeedThatWaitsForItsComparisonWithARestartedPoolLosesNothing
   }
 }
 
-// After a restart of all servers, two publishers get a new feed. The active one is killed before it has caught up.
-TEST(SuccessionTest, StandbyContinuesTheBacklogOfItsPredecessor) {
-  for (const Duration duration : {10s, 24s}) {
+// After a restart of all servers, two publishers get a new feed. The active one is killed soon after its start.
+TEST(SuccessionTest, StandbyContinuesANewFeedAfterARestartOfAllServers) {
+  for (const auto& [duration, kill_time] : {std::pair(10s, 15500ms), {24s, 23500ms}}) {
     const PublisherPlan feed{
         .kind = kPipe, .start_time = 10500ms, .lag = 11500ms, .input_duration = duration, .encoder = 1};
     SuccessionPlan plan{.publishers = {{.kill_time = 8500ms}, feed, feed},
                         .duration = 45s,
                         .outage_start_time = 8500ms,
                         .outage_end_time = 9s};
-    plan.publishers[1].kill_time = 23500ms;
+    plan.publishers[1].kill_time = kill_time;
     plan.publishers[2].is_standby = true;
     const SuccessionResult result = simulate_succession(plan);
     EXPECT_EQ(sum_played_duration(result, 1), duration) << result.log;
@@ -637,15 +681,23 @@ Duration compute_max_playback_delay(const SuccessionResult& result, Duration pos
   return max_delay;
 }
 
-TEST(SuccessionTest, WaitForAnAbsentPrimaryCostsNoSegmentAtAShortLiveDelay) {
-  for (const InputKind kind : {kFile, kPipe, kNetwork}) {
-    SCOPED_TRACE(fmt::format("kind={}", static_cast<int>(kind)));
-    const SuccessionResult result = simulate_succession(
-        {.publishers = {{.kind = kind, .start_time = 0s, .is_standby = true}}, .viewer_live_delay = 2s});
-    expect_whole_source(result);
-    EXPECT_LE(compute_max_playback_delay(result), 3300ms);
-    if (kind != kFile) {
-      EXPECT_LE(compute_max_playback_delay(result, 4s), 2s);
+TEST(SuccessionTest, WaitForAnAbsentPrimaryCostsAFileNoSegmentAtAShortLiveDelay) {
+  const SuccessionResult result = simulate_succession(
+      {.publishers = {{.kind = kFile, .start_time = 0s, .is_standby = true}}, .viewer_live_delay = 2s});
+  expect_whole_source(result);
+  EXPECT_LE(compute_max_playback_delay(result), 3300ms);
+}
+
+// The wait of 2 s leaves no time for the first segment at a live delay of 2 s.
+TEST(SuccessionTest, WaitForAnAbsentPrimaryMovesNoDeadlineOfALiveFeed) {
+  for (const InputKind kind : {kPipe, kNetwork}) {
+    for (const auto& [live_delay, expired_duration] : {std::pair(2s, 1s), {3s, 0s}, {4s, 0s}}) {
+      SCOPED_TRACE(fmt::format("kind={} live_delay={}", static_cast<int>(kind), live_delay / 1s));
+      const SuccessionResult result = simulate_succession(
+          {.publishers = {{.kind = kind, .start_time = 0s, .is_standby = true}}, .viewer_live_delay = live_delay});
+      expect_exact_reports(result);
+      EXPECT_EQ(sum_played_duration(result, 0), 12s - expired_duration) << result.log;
+      EXPECT_LE(compute_max_playback_delay(result), live_delay);
     }
   }
 }
@@ -657,15 +709,19 @@ TEST(SuccessionTest, WaitForAnAbsentPrimaryDoesNotDelayAFeedWhoseStartHasExpired
   EXPECT_LE(compute_max_playback_delay(result), 4s);
 }
 
-TEST(SuccessionTest, StandbyPublishesAllInputThatWaitedForAFailedPrimary) {
+TEST(SuccessionTest, StandbyPublishesAllUnexpiredInputThatWaitedForAFailedPrimary) {
   for (const InputKind kind : {kPipe, kNetwork}) {
-    for (const Duration kill_time : {2000ms, 3000ms, 3500ms, 4000ms, 4400ms}) {
+    for (const auto& [kill_time, expired_duration] :
+         {std::pair(2000ms, 0s), {3000ms, 1s}, {3500ms, 1s}, {4000ms, 2s}, {4400ms, 2s}}) {
       SCOPED_TRACE(fmt::format("kind={} kill_time={}", static_cast<int>(kind), kill_time / 1ms));
       const PublisherPlan primary{.kind = kFile, .start_time = 1500ms, .kill_time = kill_time, .has_saved_epoch = true};
-      expect_whole_source(simulate_succession(
+      const SuccessionResult result = simulate_succession(
           {.publishers = {{.kill_time = -3s}, primary, {.kind = kind, .start_time = 0s, .is_standby = true}},
            .outage_start_time = -3s,
-           .outage_end_time = -2s}));
+           .outage_end_time = -2s});
+      EXPECT_EQ(sum_played_duration(result, 0), 12s - expired_duration) << result.log;
+      EXPECT_EQ(result.skipped_duration, expired_duration) << result.log;
+      EXPECT_LE(compute_max_playback_delay(result), 4s);
     }
   }
 }
@@ -933,13 +989,18 @@ TEST(SuccessionTest, VeryLateCopyReturnsTheStreamToAPrimaryThatRecovers) {
   expect_whole_source(result, 40s);
 }
 
-TEST(SuccessionTest, OtherEncoderLosesNothingByTheComparisonWithAVeryLateCopy) {
-  for (const Duration lag : {14s, 35s, 40s, 50s}) {
+// Only a copy that is 30 to 42 s late has yet to reach the seeders' oldest commit.
+TEST(SuccessionTest, OtherEncoderLosesOnlyWhatExpiresInTheComparisonWithAVeryLateCopy) {
+  for (const auto& [lag, expired_duration] : {std::pair(14s, 0s), {35s, 2s}, {40s, 7s}, {50s, 0s}}) {
+    SCOPED_TRACE(fmt::format("lag={}", lag / 1s));
     const SuccessionResult result =
         simulate_succession({{{.kill_time = 50'500ms, .input_duration = 60s},
                               {.start_time = 51s, .lag = lag, .input_duration = 81s - lag, .encoder = 1}},
                              90s});
-    EXPECT_EQ(sum_played_duration(result, 1), 30s) << "lag=" << lag / 1s << '\n' << result.log;
+    EXPECT_EQ(sum_played_duration(result, 1), 30s - expired_duration) << result.log;
+    EXPECT_LT(abs(result.skipped_duration - 1s - expired_duration), 1ms) << result.log;
+    for (const auto& [frame, skipped_duration, time] : result.played_frames)
+      ASSERT_LE(time - kFrameDuration * frame.index, 4s + lag * frame.encoder) << result.log;
   }
 }
 
@@ -996,27 +1057,33 @@ TEST(SuccessionTest, DeclaredDelayOfAnotherEncoderKeepsTheBoundsNarrow) {
   }
 }
 
-// Its bytes share nothing with the stream's, so only an omission of 12 s at every such takeover would avoid this.
-TEST(SuccessionTest, KnownIssueSlowerBackupEncoderRepeatsPictures) {
-  const SuccessionResult result = simulate_backup_encoder(1s, -3s, std::nullopt);
-  const auto first = std::ranges::find(result.played_frames, 1, [](const auto& each) { return each.frame.encoder; });
-  ASSERT_NE(first, result.played_frames.end());
-  if (first->frame.index <= first[-1].frame.index) GTEST_SKIP() << "expected failure: pictures repeat";
+// The standby starts within the loop's first iteration, or within the second if its copy is one iteration early.
+TEST(SuccessionTest, TakeoverInTheFirstIterationOfALoopReportsAGapOnceTheLoopRepeats) {
+  for (const Duration loop_duration : {8s, 10s, 12s}) {
+    for (const Duration lead : {Duration{}, loop_duration}) {
+      SCOPED_TRACE(fmt::format("loop_duration={} lead={}", loop_duration / 1s, lead / 1s));
+      const PublisherPlan primary{.kill_time = 6500ms, .input_duration = 30s, .loop_duration = loop_duration};
+      const PublisherPlan standby{
+          .start_time = 1s, .lag = -lead, .input_duration = 30s, .loop_duration = loop_duration, .is_standby = true};
+      const SuccessionResult result = simulate_succession({{primary, standby}, 36s});
+      EXPECT_EQ(sum_played_duration(result, 0), 30s - lead) << result.log;
+      expect_bounded_gap(result, lead, kUnknownLag.max + 1ms);
+    }
+  }
 }
 
-TEST(SuccessionTest, KnownIssueEarlyCopyInTheFirstIterationOfALoopOmitsItSilently) {
-  const PublisherPlan primary{.kill_time = 6500ms, .input_duration = 30s, .loop_duration = 10s};
-  const PublisherPlan standby{
-      .start_time = 1s, .lag = -10s, .input_duration = 30s, .loop_duration = 10s, .is_standby = true};
-  const SuccessionResult result = simulate_succession({{primary, standby}, 36s});
-  if (sum_played_duration(result, 0) < 30s && result.gaps.empty())
-    GTEST_SKIP() << "expected failure: an iteration is missing without a gap";
+TEST(SuccessionTest, TakeoverByANewStandbyReportsNoGapOnAFeedThatDoesNotLoop) {
+  expect_whole_source(simulate_succession({{{.kill_time = 6500ms, .input_duration = 30s},
+                                            {.start_time = 1s, .input_duration = 30s, .is_standby = true}},
+                                           36s}),
+                      30s);
 }
 
 TEST(SuccessionTest, KnownIssueCopyBeyondTheComparedLagRepeatsMedia) {
   const SuccessionResult result = simulate_succession(
       {{{.kill_time = 6500ms, .input_duration = 8s}, {.start_time = 7s, .lag = 50s, .input_duration = 8s}}, 64s});
-  if (sum_played_duration(result, 0) > 8s) GTEST_SKIP() << "expected failure: the copy is played again";
+  EXPECT_EQ(sum_played_duration(result, 0), 6s + 8s);
+  GTEST_SKIP() << "expected failure: the copy is played again";
 }
 
 // Neither side can tell the split from a failure of the other, after which it must continue.
@@ -1135,7 +1202,7 @@ TEST(SuccessionTest, AmbiguitiesOfTheCheckerGiveTheSameCommits) {
 
 // Both publishers start within one iteration. The first history requires an exact takeover, which repeats an iteration
 // in the second.
-TEST(SuccessionTest, LateCopyOfALoopEqualsAPunctualOneUntilEitherPublisherHasSeenItRepeat) {
+TEST(SuccessionTest, KnownIssueLateCopyOfALoopEqualsAPunctualOneUntilEitherPublisherHasSeenItRepeat) {
   const auto list_commits = [](Duration primary_lag, Duration loop_duration) {
     const PublisherPlan standby{
         .start_time = 11s, .lag = 10s, .input_duration = 40s, .loop_duration = loop_duration, .is_standby = true};
@@ -1148,6 +1215,7 @@ TEST(SuccessionTest, LateCopyOfALoopEqualsAPunctualOneUntilEitherPublisherHasSee
     return commits;
   };
   EXPECT_EQ(list_commits(10s, 1h), list_commits(0s, 10s));
+  GTEST_SKIP() << "expected failure: the late copy repeats an iteration";
 }
 
 // The early standby cannot be told from a punctual one, and passes over an iteration. The primary's return then adds

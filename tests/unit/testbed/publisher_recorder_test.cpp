@@ -18,8 +18,9 @@ class PublisherRecorderTest : public testing::Test {
     for (int index = first_index; index < end_index; ++index) log_.add_input({0, index * kSize}, kSize, true);
   }
 
-  void publish_media(TrueTime time, std::int64_t offset, std::int64_t size = kSize) {
-    const SegmentDescriptor descriptor = start_segment(time);
+  void publish_media(TrueTime time, std::int64_t offset, std::int64_t size = kSize, Duration arrival_time = {}) {
+    SegmentDescriptor descriptor = start_segment(time);
+    descriptor.ingest_time = StreamTime{arrival_time};
     const Segment segment = sample::seal_segment(source_.generate_media({0, offset}, size), descriptor);
     const PacketSelection selection{segment.parts.front().get(), 1};
     recorder_.record_sent({{}, {&selection, 1}});
@@ -62,6 +63,13 @@ TEST_F(PublisherRecorderTest, BacklogEndsWithTheNewestInputEvenIfThatWasNeverSen
   publish_media(8s, 2 * kSize);
   start_segment(8s);
   EXPECT_THAT(list_start_times(), ElementsAre(6500ms, 7s));
+}
+
+TEST_F(PublisherRecorderTest, ArrivalTimeLocatesABacklogThatEndsBeforeTheNewestInput) {
+  feed_segments(0, 9);
+  publish_media(8s, 2 * kSize, kSize, 3s);
+  publish_media(8500ms, 2 * kSize, kSize, 4s);
+  EXPECT_THAT(list_start_times(), ElementsAre(3s, 4s));
 }
 
 TEST_F(PublisherRecorderTest, UnpublishedEndMarkerShiftsNoEarlierSegment) {
