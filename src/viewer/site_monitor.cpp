@@ -19,15 +19,20 @@ TimePoint SiteMonitor::check_sites(TimePoint now, ViewerFetcher& fetcher) {
     const std::optional<SiteId> site = path->get_unanswered_time() == kNever ? std::nullopt : find_site(*path);
     const std::optional<SiteSilence> silence = site ? measure_silence(*site) : std::nullopt;
     if (!silence) continue;
+    // A much later answer may show only that the home link has returned. A nearer site's later answers replace the one
+    // that counts before the timeout, so that one is recorded.
+    const bool is_answer_late = silence->other_answer_time > silence->timeout - path->get_rtt() + kTimerMargin;
+    TimePoint& confirmed_poll_time = confirmed_poll_times_.try_emplace(*site, kNever).first->second;
+    if (!is_answer_late && silence->other_answer_time >= silence->poll_time - kTimerMargin)
+      confirmed_poll_time = silence->poll_time;
     if (now < silence->timeout) {
       next_time = std::min(next_time, silence->timeout);
-    } else if (silence->other_answer_time > silence->timeout - path->get_rtt() + kTimerMargin) {
-      // A much later answer may show only that the home link has returned.
-      compare_sites(now, fetcher);
-      return now + path->get_rtt() + kPollTimeout;
-    } else if (silence->other_answer_time >= silence->poll_time - kTimerMargin) {
+    } else if (confirmed_poll_time == silence->poll_time) {
       remove_site(now, *site);
       break;
+    } else if (is_answer_late) {
+      compare_sites(now, fetcher);
+      return now + path->get_rtt() + kPollTimeout;
     }
   }
   return next_time;

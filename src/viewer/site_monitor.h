@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "viewer/sender_set.h"
 
 namespace braidcast {
@@ -33,6 +35,8 @@ class SiteMonitor {
   [[nodiscard]] std::optional<SiteId> find_site(const Path& path) const;
 
   SenderSet& senders_;
+  // By silent site: the `poll_time` together with which a message left that another site has answered.
+  std::map<SiteId, TimePoint> confirmed_poll_times_;
   TimePoint comparison_time_ = kDistantPast;
   TimePoint probed_packet_time_ = kDistantPast;  // Of the last packet before the latest probe.
 };

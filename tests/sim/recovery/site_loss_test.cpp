@@ -135,6 +135,28 @@ TEST(SiteLossTest, BrowsersWithARemoteSenderLeaveTheSiteDuringATakeover) {
   EXPECT_GE(recovered_count, 95);
 }
 
+// Repairs keep the near sender answering, long before the distant site's polls time out. About half as many viewers
+// remove two senders at once if only its latest answer counts.
+TEST(SiteLossTest, ViewersRemoveADistantSiteBesideABusyNearSender) {
+  int site_removal_count = 0;
+  for (int seed = 1; seed <= 3; ++seed) {
+    const SimulationResult result = simulate_scenario(fmt::format("seed = {}\n", seed) + R"(duration_s = 13
+        sites = {rtt_ms = 200}
+        publisher = {site = "east"}
+        seeders = [{name = "east_edge", site = "east", count = 1, upload_cap_mbps = 400},
+                   {name = "west_edge", site = "west", count = 3, upload_cap_mbps = 400},
+                   {name = "north_edge", site = "north", count = 2, upload_cap_mbps = 400}]
+        viewers = [{name = "home", site = "east", count = 60, join_s = [0, 3], rtt_ms = 20, loss_percent = 10}]
+        faults = [{at_s = 8.4, action = "kill", target = "west"}])");
+    for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer) {
+      auto removals = result.find_events<SenderEvent>(viewer);
+      std::erase_if(removals, [](const auto& event) { return event.second.is_added || event.first < 8400ms; });
+      site_removal_count += removals.size() > 1 && removals[0].first == removals[1].first;
+    }
+  }
+  EXPECT_GE(site_removal_count, 45);
+}
+
 // The loss of a site would remove all four.
 TEST(SiteLossTest, OutageOfTheHomeLinkOrOfThePublisherRemovesNoSite) {
   for (const char* fault_keys : {R"(action = "partition", target = "east_home", count = "all", duration_s = 1.2)",
