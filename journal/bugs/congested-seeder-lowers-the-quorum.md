@@ -8,7 +8,7 @@
 The test then passed only by its seeds: 21 of the seeds 11 to 210 still failed, because the seeder stays silent for up to 7 s.
 
 **Fix.** The quorum spares one seeder of the pool, and any silent or lagging seeder is that one. The quorum is then all of the others, between three and five,
-which is the most that can be reached. A seeder belongs to the pool until it leaves in order, or for 30 s after its registration has expired.
+which is the most that can be reached. A seeder belongs to the pool until it leaves in order, or for 30 s after its registration has expired. None of those 200 seeds fails now.
 
 | rejected | reason |
 | --- | --- |

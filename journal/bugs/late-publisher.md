@@ -43,4 +43,27 @@ The checker also exempts a backlog that the viewer's link provably cannot carry.
 The bound assumes that the servers notice the return at once and that seeders send at their links' rates. The product needs about 100 ms
 to publish, and a viewer takes only its share of a pool whose other viewers it cannot see. These skips are not proved impossible, so they stay violations.
 
+## A last round with too few copies
+
+`returning_publisher_breaks_recovery` skipped 8 and 10 segments where an earlier build had skipped 3, which suggested a regression of the changes for pauses. There is none: in the script's scenario,
+with 0.8 s left, 0.4.0 and the later build skip 10 and 11 of 64 in simulation.
+
+**Cause.** Each traced viewer lacked one or two packets. A sender had been suspected at the return, so its 100 packets joined the last round's batch, whose size then allowed two copies. Two copies
+marked a packet as hedged, and the final request omits those. By then most of the 100 had arrived after all, and the few others could have had nine copies.
+
+**Fix.** A batch that is too large for its copies is not hedged, if the link and the pool have capacity to spare.
+
+| skips of 64, at 10% loss and 300 ms | 0.7 s left | 0.75 s | 0.8 s | 0.9 s |
+| --- | --- | --- | --- | --- |
+| Before | 39 | 14 | 11 | 11 |
+| Wrong guess: a sender that is two commits behind does not count as lagging at once | 39 | 14 | 11 | 11 |
+| The final request repeats every pending packet; not kept, because it doubles the copies of each last round | 37 | 8 | 0 | 0 |
+| It repeats only a batch that lacked copies (kept) | 36 | 7 | 0 | 0 |
+
+On real processes the script skips 1, 2 and 3 segments, all with under 770 ms left, against 8 in one run before. It therefore still fails.
+
+**What stands in the way.** Of the time that is left, 150 ms are the way to the viewer, up to 150 ms the uncertainty of its clock, and 335 ms a repair. With under about 750 ms, the first transmission
+has not ended at the last moment for a request. Then only blind copies help. All 420 packets arrive with a probability of 96% if each is sent four times, which is 17 Mbit within 300 to 450 ms: 38 to 57 Mbit/s
+for every such viewer at once, from a pool that is sized for 5. Parity packets would need about a fifth more than the segment, but the wire format has none.
+
 **Tests.** `LatePublisherTest`, `RecoveryCheckTest`, and the expected failure `PublisherReturnsUnderASecondBeforeADeadline`.

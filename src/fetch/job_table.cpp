@@ -61,6 +61,11 @@ void JobTable::add_job(TimePoint now, const Path& path, const PendingJob& job, i
   if (repeated != 0 && !download.has_lost_packets()) download.loss_time = kNever;
 }
 
+void JobTable::clear_hedges(SegmentNumber segment, std::span<const PacketMask> packets) {
+  Download& download = *find_download(downloads_, segment);
+  for (int index = 0; index < std::ssize(packets); ++index) download.get_part(index).hedged &= ~packets[index];
+}
+
 void JobTable::add_commit_job(TimePoint now, const Path& path, SegmentNumber segment, TimePoint deadline,
                               int request_copy_count) {
   Download& download = *find_download(downloads_, segment);

@@ -21,6 +21,8 @@ class JobTable {
 
   // Ends the jobs that are sent, overdue or void, and those of failed senders.
   void finish_jobs(TimePoint now, JobMonitor& monitor);
+  // Records that `packets`, by part index, have fewer copies than a last round calls for.
+  void clear_hedges(SegmentNumber segment, std::span<const PacketMask> packets);
   // Cancels all jobs of `path`.
   void release_jobs(Path& path);
   // Cancels the jobs of `path` that satisfy `predicate`. Their packets are missing again at once.

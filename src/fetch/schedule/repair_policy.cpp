@@ -196,6 +196,10 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
     batch.due_time = now;
   const bool has_spare_capacity =
       !is_saturated && state.link.get_pacing_rate() > state.subscription.profile.get_rate() * 2;
+  batch.lacks_copies =
+      has_spare_capacity && !has_cpu_backlog(state) && batch.round_count <= 1 && now < final_time &&
+      batch.max_copy_count < compute_narrow_link_copy_count(state, batch.packet_count, kNarrowLinkRisk) &&
+      batch.packet_count > kNegligiblePacketCount;
   // A short live delay outlasts no stall anyway.
   const bool is_old = now - download.ingest_time > state.subscription.profile.get_segment_duration() * 7 / 4;
   if (has_failed_repair && is_old && batch.round_count >= kScarceRoundCount &&

@@ -35,6 +35,7 @@ struct RepairBatch {
   int round_count = 0;
   int max_copy_count = 1;
   int min_repeated_copy_count = 1;  // Of the packets whose repair has failed before.
+  bool lacks_copies = false;        // It is too large for the copies of a last round, so the final request repeats it.
   // Until then the packets wait to join another burst. From then on they are worth messages of their own.
   TimePoint due_time = kNever;
 };

@@ -62,6 +62,7 @@ TimePoint RequestScheduler::request_due_repairs(const SchedulingPass& pass, cons
     repeated.packets[index] &= download.get_parts()[index].requested_twice;
   for (int copy_index = 0; copy_index < count_copies(true); ++copy_index)
     request_repair_copy(pass, download, copy_index < count_copies(false) ? batch : repeated, copy_index);
+  if (batch.lacks_copies) jobs_.clear_hedges(download.get_segment(), batch.packets);
   const RepairBatch rest = plan_repairs(pass.now, state_, download);
   return rest.packet_count > 0 ? pass.now + kRetryInterval : rest.due_time;
 }

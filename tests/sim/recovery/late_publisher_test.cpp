@@ -46,13 +46,23 @@ TEST(LatePublisherTest, JobsWaitForAPredictedSegment) {
   EXPECT_EQ(count_skips_from(simulate_return(1, 140, 15.9), 17), 0);
 }
 
-// Expected failure: that segment has one repair round, whose copies can all be lost. The jobs still wait on every seed.
-TEST(LatePublisherTest, KnownIssueAFewViewersSkipThePredictedSegment) {
-  std::int64_t max_skip_count = 0;
-  for (int seed = 2; seed <= 9; ++seed)
-    max_skip_count = std::max(max_skip_count, count_skips_from(simulate_return(seed, 140, 15.9), 17));
-  EXPECT_LE(max_skip_count, 4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_skip_count, 0), "max_skip_count");
+// That segment has one repair round, whose copies can all be lost.
+TEST(LatePublisherTest, AtMostOneViewerSkipsThePredictedSegment) {
+  for (int seed = 2; seed <= 9; ++seed) EXPECT_LE(count_skips_from(simulate_return(seed, 140, 15.9), 17), 1) << seed;
+}
+
+// One repair round remains. The jobs of a suspected sender make its batch too large for more than two copies.
+TEST(LatePublisherTest, FinalRequestRepeatsABatchThatLackedCopies) {
+  std::int64_t skip_count = 0;
+  for (int seed = 1; seed <= 8; ++seed) {
+    skip_count += simulate_scenario(fmt::format("seed = {}\n", seed) + R"(duration_s = 13
+        stream = {size_variation = 0.1}
+        seeders = [{name = "edge", count = 6, upload_cap_mbps = 100}]
+        viewers = [{name = "home", count = 8, loss_percent = 10, rtt_ms = 300, downlink_mbps = 200}]
+        faults = [{action = "partition", target = "publisher", at_s = 8.05, duration_s = 3.1}])")
+                      .report.total.skipped_segments;
+  }
+  EXPECT_LE(skip_count, 2);
 }
 
 // The outage interrupts the segment that is due at 12 s, and ends a round trip and 150 ms before the next deadline.
