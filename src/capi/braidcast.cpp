@@ -88,7 +88,7 @@ class EmbeddedViewer {
     try {
       const std::optional<ApplicationEvent> event = queue_.pop_event(timeout);
       if (!event) return event_;
-      if (const auto* result = std::get_if<SwitchResult>(&*event); result && result->error.empty()) {
+      if (const auto* result = std::get_if<SwitchResult>(&*event); result && result->changes_stream()) {
         content_secret_ = result->content_secret;
         ++read_switch_count_;
       }
@@ -122,9 +122,12 @@ class EmbeddedViewer {
       if (name && viewer.has_pending_renewal() && !viewer.get_token().credential.claims.covers_stream(*name)) return;
       try {
         if (!name) throw UserError("stream_name is NULL; expected a name, or an empty string for the default stream");
-        viewer.switch_stream(now, *name);
-        ++switch_count_;
-        queue_.push_switch_result({*name, viewer.get_token().content_secret});
+        const bool is_same_stream = !viewer.is_idle() && *name == viewer.get_token().stream_name;
+        if (!is_same_stream) {
+          viewer.switch_stream(now, *name);
+          ++switch_count_;
+        }
+        queue_.push_switch_result({*name, viewer.get_token().content_secret, "", is_same_stream});
       } catch (const UserError& error) {
         queue_.push_switch_result({.error = error.what()});
       }

@@ -37,7 +37,7 @@ void EventQueue::push_event(const Event& event) {
 void EventQueue::push_switch_result(SwitchResult result) {
   const std::scoped_lock lock(mutex_);
   if (finished_) return;
-  if (result.error.empty()) {
+  if (result.changes_stream()) {
     std::erase_if(events_, [](const ApplicationEvent& event) {
       return is_played(event) || std::holds_alternative<SkippedRange>(event);
     });

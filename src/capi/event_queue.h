@@ -29,6 +29,9 @@ struct SwitchResult {
   std::string stream_name;
   Secret content_secret{};
   std::string error;
+  bool is_same_stream = false;  // A new start would repeat its newest segments.
+
+  [[nodiscard]] bool changes_stream() const { return error.empty() && !is_same_stream; }
 };
 
 using ApplicationEvent = std::variant<QueuedSegment, SkippedRange, LogEvent, FinishedEvent, SwitchResult,

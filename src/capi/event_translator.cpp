@@ -35,9 +35,11 @@ BraidcastEvent EventTranslator::translate_event(const ApplicationEvent& event, c
   }
   if (const auto* result = std::get_if<SwitchResult>(&event)) {
     if (!result->error.empty()) return attach_message({.type = BRAIDCAST_EVENT_SWITCH_FAILED}, result->error);
-    release_gate_ = {};
-    gaps_ = {};
-    follows_switch_ = true;
+    if (result->changes_stream()) {
+      release_gate_ = {};
+      gaps_ = {};
+      follows_switch_ = true;
+    }
     return attach_message({.type = BRAIDCAST_EVENT_SWITCHED}, result->stream_name);
   }
   const std::string& error = std::get<FinishedEvent>(event).error;

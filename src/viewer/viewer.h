@@ -98,6 +98,7 @@ class Viewer : public Node, private FetchObserver {
   // refusal of the present token ends the viewer meanwhile.
   void renew_token(TimePoint now, const ViewerToken& token);
   [[nodiscard]] bool has_pending_renewal() const { return renewal_query_ != nullptr; }
+  [[nodiscard]] bool is_idle() const { return is_idle_; }
   // Leads to one StreamListEvent, which also answers the calls until then. It waits for a pending renewal.
   void request_stream_list(TimePoint now);
   // For a player that has waited for media during `duration`, after its first picture and apart from skips. It may

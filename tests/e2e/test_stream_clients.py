@@ -162,6 +162,9 @@ def test_c_library_lists_switches_and_renews(deployment, publishers):
                 for stream in event.streams[:event.stream_count]] == [(b"league/a", 1, True), (b"league/b", 1, True)]
         switch_stream("league/b")
         switch_stream("league/a")
+        library.braidcast_switch_stream(viewer, b"league/a")
+        assert read_event(SWITCHED).message == b"league/a"
+        assert not read_segment("league/a") & DISCONTINUITY
         for name, cause in (b"cup/c", b"league"), (None, b"NULL"), (b"a b", b"stream name"):
             library.braidcast_switch_stream(viewer, name)
             assert cause in read_event(SWITCH_FAILED).message
