@@ -61,7 +61,7 @@ std::optional<Duration> PacketHistory::measure_lag(const PacketRun& run) const {
   return lag;
 }
 
-std::optional<TimePoint> PacketHistory::find_outage_end(TsPacket packet, TimePoint time) const {
+std::optional<PacketHistory::OutageEnd> PacketHistory::find_outage_end(TsPacket packet, TimePoint time) const {
   const std::optional<std::uint64_t> timestamp = parse_decoding_timestamp(packet);
   if (!timestamp) return std::nullopt;
   for (const Outage& outage : outages_) {
@@ -69,7 +69,7 @@ std::optional<TimePoint> PacketHistory::find_outage_end(TsPacket packet, TimePoi
         time + std::chrono::round<Duration>(subtract_timestamps(outage.last_timestamp, *timestamp));
     if (subtract_timestamps(*timestamp, outage.first_timestamp) > 0s && end_time > time &&
         end_time - outage.end_time <= kMaxLag)
-      return end_time;
+      return OutageEnd{outage.last_timestamp, end_time};
   }
   return std::nullopt;
 }

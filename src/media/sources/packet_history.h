@@ -28,6 +28,12 @@ class PacketHistory {
     bool is_near_sender_start = false;  // At which the timestamps also began.
   };
 
+  // Where a late copy would reach the history again.
+  struct OutageEnd {
+    std::uint64_t timestamp = 0;
+    TimePoint time{};
+  };
+
   // `sender_start_time` is that of the first media of the sender of `run`.
   void append_run(const PacketRun& run, TimePoint sender_start_time);
 
@@ -36,9 +42,8 @@ class PacketHistory {
   // Returns the lag of the sender of `run`, if the history has its media exactly once and covers every possible lag
   // without an interruption. Requires that `run` is kMaxLead old.
   [[nodiscard]] std::optional<Duration> measure_lag(const PacketRun& run) const;
-  // If `packet` has a timestamp that the history has missed, and may be from a late copy, returns when that copy
-  // reaches the history.
-  [[nodiscard]] std::optional<TimePoint> find_outage_end(TsPacket packet, TimePoint time) const;
+  // If `packet` has a timestamp that the history has missed, and may be from a late copy, returns that outage's end.
+  [[nodiscard]] std::optional<OutageEnd> find_outage_end(TsPacket packet, TimePoint time) const;
   // Null if it has expired.
   [[nodiscard]] const Entry* find_entry(PacketIndex index) const;
   [[nodiscard]] PacketIndex get_end_index() const { return first_index_ + std::ssize(entries_); }

@@ -27,6 +27,7 @@ void RepeatFilter::change_sender(TimePoint start_time, const SenderLock& lock) {
   held_marker_count_ = new_marker_count_ = 0;
   has_passed_runs_ = is_replay_ = false;
   min_lag_.reset();
+  awaited_timestamp_.reset();
   if (history_.get_end_index() == lock.next_index.value_or(0)) {
     state_ = State::kLocked;
     continuity_.reset();
@@ -73,9 +74,15 @@ TimePoint RepeatFilter::get_hold_time() const {
 
 bool RepeatFilter::read_packet(TimePoint time, TsPacket packet) {
   update_matches(time, packet);
-  if (state_ == State::kSearching && matches_.empty() && time >= previous_end_time_) {
-    if (const std::optional<TimePoint> end_time = history_.find_outage_end(packet, time))
-      min_new_time_ = std::max(min_new_time_, *end_time + kMaxHoldDuration);
+  if (!matches_.empty()) {
+    awaited_timestamp_.reset();
+  } else if (state_ == State::kSearching && time >= previous_end_time_) {
+    // A copy matches between two outages. At a low frame rate, every interval between frames counts as one.
+    if (const auto end = history_.find_outage_end(packet, time);
+        end && awaited_timestamp_.value_or(end->timestamp) == end->timestamp) {
+      awaited_timestamp_ = end->timestamp;
+      min_new_time_ = std::max(min_new_time_, end->time + kMaxHoldDuration);
+    }
   }
   const auto is_decisive = [&](const Match& match) {
     return match.is_locked || match.marker_count >= kDecisiveMarkerCount ||

@@ -69,7 +69,9 @@ class RepeatFilter {
   int held_marker_count_ = 0;
   int new_marker_count_ = 0;               // Those from min_new_time_ on.
   TimePoint min_new_time_ = kDistantPast;  // Earlier packets are old media even without a match.
-  bool has_passed_runs_ = false;           // Of this sender.
+  std::optional<std::uint64_t>
+      awaited_timestamp_;         // The end of the outage that the sender was in since its last match.
+  bool has_passed_runs_ = false;  // Of this sender.
   // Only the estimate depends on these.
   bool is_replay_ = false;           // The sender has probably restarted its clip, or reconnected to a loop.
   std::optional<Duration> min_lag_;  // Of the complete matches, except those that are too far ahead.

@@ -515,6 +515,18 @@ TEST_F(OtherMediaTest, RestartAtTheSameTimestampsIsPlayedWhole) {
   }
 }
 
+TEST_F(OtherMediaTest, RestartAfterALowFrameRateIsPlayedWhole) {
+  audio_interval = 40ms;  // No audio is sent.
+  encode_until(9s);
+  const Datagrams second_run = std::exchange(datagrams, {});
+  time = {};
+  builder = {};
+  frame_interval = 1s;
+  encode_until(8s);
+  add_copy(second_run, 0s, 9s);
+  EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == join_datagrams(datagrams));
+}
+
 TEST_F(OtherMediaTest, RestartKeepsTheTimestampsBeforeThePublisherJoined) {
   send_two_runs(2s);
   const SegmentRecorder recorder = ingest_datagrams(datagrams);
