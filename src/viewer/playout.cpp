@@ -120,7 +120,7 @@ void Playout::add_descriptor(TimePoint now, const SegmentDescriptor& descriptor)
 
 void Playout::add_commit(TimePoint now, const Commit& commit) {
   add_descriptor(now, commit.descriptor);
-  start_selector_.add_commit(commit);
+  start_selector_.add_commit(now, commit);
   reporter_.add_commit(now, commit);
   const TimelineEntry* entry = timeline_.find_entry(commit.descriptor.segment);
   const bool was_complete = entry != nullptr && entry->is_complete();
@@ -189,6 +189,10 @@ void Playout::start_timeline(TimePoint now) {
       start_selector_.find_awaited_origin(now, newest))
     first_segment = announced_end_.last_segment;
   if (!first_segment) return;
+  if (const auto origin = reporter_.is_resuming() ? std::nullopt : start_selector_.find_missed_origin(now)) {
+    reporter_.begin_at_origin(*origin);
+    return timeline_.start_timeline(now, std::min(*first_segment, newest.timeline - 1));
+  }
   timeline_.start_timeline(now, *first_segment);
   if (has_preroll && !reporter_.is_resuming()) preroll_.start_preroll(now);
 }

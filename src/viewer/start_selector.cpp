@@ -67,15 +67,26 @@ void StartSelector::add_welcome(TimePoint now, const Welcome& welcome) {
     }
   }
   welcome_time_ = std::min(welcome_time_, now);
-  if (waiting_time_ != kNever) return;
   if (newest_commit ? !newest_commit->flags.is_end_of_stream : published_.segment != 0) return;
+  if (running_time_ == kNever) {
+    idle_time_ = now;
+    idle_epoch_ = std::max(idle_epoch_, welcome.clock.epoch);
+  }
+  if (waiting_time_ != kNever) return;
   waiting_time_ = now;
   if (newest_commit) ended_timeline_ = newest_commit->descriptor.timeline;
 }
 
-void StartSelector::add_commit(const Commit& commit) {
+void StartSelector::record_stream_absence(TimePoint now) {
+  absence_time_ = std::min(absence_time_, now);
+  if (running_time_ == kNever) idle_time_ = now;
+}
+
+void StartSelector::add_commit(TimePoint now, const Commit& commit) {
   if (commit.descriptor.segment <= published_.segment) return;
   published_ = commit.descriptor;
+  history_ = commit.history;
+  if (!commit.flags.is_end_of_stream) running_time_ = std::min(running_time_, now);
   keyframe_segment_.reset();
   keyframe_period_ = std::max(commit.group.segment_count, commit.group.previous_segment_count);
   if (keyframe_period_ > 1 && !commit.group.is_in_break())
@@ -124,6 +135,21 @@ std::optional<StreamOrigin> StartSelector::find_awaited_origin(TimePoint now, co
   };
   const std::optional<StreamOrigin> origin = find_origin(newest, 0s);
   return origin || resume_position_ == 0s ? origin : find_origin(published_, resume_position_);
+}
+
+// A publisher also names a stream that ended long ago, which restarted seeders do not know. So the stream must fit into
+// the time without answers, and its epoch must not precede the wait. An epoch's number is about its Unix time.
+std::optional<StreamOrigin> StartSelector::find_missed_origin(TimePoint now) const {
+  const SegmentNumber timeline = history_.ended_timeline;
+  const std::optional<Duration> offset = fetcher_.get_clock_offset(now, published_.epoch);
+  if (!offset || timeline == 0 || timeline == ended_timeline_ || idle_time_ == kNever) return std::nullopt;
+  const TimePoint next_origin_time{published_.ingest_time.time_since_epoch() - *offset - published_.position};
+  const TimePoint epoch_time{Duration{static_cast<std::int64_t>(timeline)} - *offset};
+  const TimePoint min_origin_time = idle_time_ - kMaxFirstCommitDelay;
+  if (next_origin_time - history_.ended_position < min_origin_time ||
+      (epoch_time < min_origin_time && timeline != idle_epoch_))
+    return std::nullopt;
+  return StreamOrigin{timeline, 0s, next_origin_time - history_.ended_position};
 }
 
 std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, const SegmentDescriptor& newest,

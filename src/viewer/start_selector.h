@@ -21,12 +21,14 @@ class StartSelector {
   void add_welcome(TimePoint now, const Welcome& welcome);
   // A seeder does not carry the stream. That counts like a Welcome without a commit, unless the first Welcome refutes
   // it.
-  void record_stream_absence(TimePoint now) { absence_time_ = std::min(absence_time_, now); }
-  void add_commit(const Commit& commit);
+  void record_stream_absence(TimePoint now);
+  void add_commit(TimePoint now, const Commit& commit);
   // The stream's origin, if the viewer was connected before that was published. `newest` is the newest segment that is
   // known to exist.
   [[nodiscard]] std::optional<StreamOrigin> find_awaited_origin(TimePoint now, const SegmentDescriptor& newest) const;
-  // Whether that stream had ended before the first Welcome.
+  // The origin of a stream that began and ended while a waiting viewer was cut off, if the next one has begun since.
+  [[nodiscard]] std::optional<StreamOrigin> find_missed_origin(TimePoint now) const;
+  // Whether the stream on `timeline` had ended before the first Welcome.
   [[nodiscard]] bool has_ended_before_start(SegmentNumber timeline) const {
     return timeline == ended_timeline_ && waiting_time_ == welcome_time_;
   }
@@ -55,10 +57,14 @@ class StartSelector {
   Duration initial_commit_age_{};             // Since its publication, at that Welcome.
   SegmentNumber open_timeline_ = UINT64_MAX;  // The first other one that the viewer has seen before its end.
   std::optional<SegmentNumber> missed_end_;
-  TimePoint absence_time_ = kNever;              // Of the first record_stream_absence.
-  TimePoint welcome_time_ = kNever;              // Of the first Welcome.
-  TimePoint selection_time_ = kDistantPast;      // Of a first segment that was already published.
-  TimePoint waiting_time_ = kNever;              // Of the first Welcome without a running stream.
+  StreamHistory history_;                    // Of the newest commit.
+  TimePoint idle_time_ = kNever;             // Of the last answer without a running stream, before the first with one.
+  SegmentNumber idle_epoch_ = 0;             // The highest of those answers.
+  TimePoint running_time_ = kNever;          // Of the first commit of a stream that had not ended at the first Welcome.
+  TimePoint absence_time_ = kNever;          // Of the first record_stream_absence.
+  TimePoint welcome_time_ = kNever;          // Of the first Welcome.
+  TimePoint selection_time_ = kDistantPast;  // Of a first segment that was already published.
+  TimePoint waiting_time_ = kNever;          // Of the first Welcome without a running stream.
   SegmentNumber ended_timeline_ = UINT64_MAX;    // Of a stream that had ended before a Welcome.
   SegmentNumber deferred_segment_ = UINT64_MAX;  // The newest when the start was put off until the next.
 };

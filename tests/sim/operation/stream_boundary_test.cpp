@@ -117,6 +117,55 @@ TEST_P(StreamBoundaryTest, WaitingViewerReportsAStreamThatItHasMissedWhole) {
   }
 }
 
+TEST_P(StreamBoundaryTest, WaitingViewerReportsAMissedStreamAfterTheNextHasBegun) {
+  int port = kViewerPort;
+  for (const Duration return_delay : {2s, 3s, 7s, 40s}) {
+    SCOPED_TRACE(return_delay / 1s);
+    watch_stream(++port);
+    advance_time(6500ms);
+    set_links(port, true);
+    publish_stream(static_cast<char>('a' + port - kViewerPort));
+    advance_time(8s);
+    end_input(kPublisherPort);
+    advance_time(4500ms);
+    publish_stream(static_cast<char>('n' + port - kViewerPort));
+    advance_time(return_delay);
+    set_links(port, false);
+    advance_time(8s);
+    const Observations& viewer = get_observations(port);
+    EXPECT_EQ(viewer.exit_error, "");
+    EXPECT_EQ(viewer.played_labels, "");
+    EXPECT_EQ(viewer.skipped_duration, 8s);
+    end_input(kPublisherPort);
+    advance_time(7s);
+  }
+}
+
+TEST_P(StreamBoundaryTest, WaitingViewerReportsNoStreamThatEndedBeforeItsWait) {
+  int port = kViewerPort;
+  for (const bool restarts_seeders : {false, true}) {
+    publish_stream('a');
+    advance_time(3500ms);
+    end_input(kPublisherPort);
+    advance_time(10s);
+    if (restarts_seeders) start_seeders();
+    watch_stream(++port);
+    advance_time(6500ms);
+    set_links(port, true);
+    advance_time(10s);
+    publish_stream('b');
+    advance_time(1500ms);
+    set_links(port, false);
+    advance_time(10s);
+    end_input(kPublisherPort);
+    advance_time(7s);
+    const Observations& viewer = get_observations(port);
+    EXPECT_THAT(viewer.played_labels, testing::MatchesRegex("b{9,}"));
+    EXPECT_EQ(1s * std::ssize(viewer.played_labels) + viewer.skipped_duration,
+              1s * get_observations(kPublisherPort).published_count);
+  }
+}
+
 TEST_P(StreamBoundaryTest, SeederThatLacksARunningStreamDoesNotMakeAJoinAWait) {
   publish_stream('a');
   advance_time(20s);

@@ -18,8 +18,8 @@ class StartSelectorTest : public PlayoutTest {
     StartSelector selector(kSchedule, fetcher);
     selector.add_welcome(kStartTime + time, {.clock = {kOldEpoch, StreamTime{(kStartTime + time).time_since_epoch()}},
                                              .newest_commit = initial});
-    selector.add_commit(initial);
-    selector.add_commit(next);
+    selector.add_commit(now, initial);
+    selector.add_commit(now, next);
     return selector;
   }
 };
