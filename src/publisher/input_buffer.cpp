@@ -60,6 +60,7 @@ void InputBuffer::finish_segment(TimePoint now, SegmentFlags flags, Duration dur
            : end_timestamp == 0 && duration >= kCutTolerance) {
     record_timestamp_jump();
     segment.has_timestamp_jump = !segment.gap;
+    segment.is_jump_forward = step > gap_duration;
   }
   // Timestamps that stand still measure no gap.
   if (std::exchange(last_timestamp_, end_timestamp) != end_timestamp || duration < kCutTolerance)
@@ -69,6 +70,11 @@ void InputBuffer::finish_segment(TimePoint now, SegmentFlags flags, Duration dur
                       : flags;
   if (!segment.media.empty())
     segment.duration = std::clamp(duration - split_duration, kMinSegmentDuration, kMaxCommitDuration);
+}
+
+void InputBuffer::discard_timestamp_jump(Duration min_position, Duration end_position) {
+  const Duration position = regular_position_ - kUnknownLag.max;
+  if (position >= min_position && position < end_position) regular_position_ = {};
 }
 
 void InputBuffer::add_gap(const Gap& gap, Junction junction) {

@@ -35,7 +35,8 @@ struct InputSegment {
   Duration duration{};  // This and the next two are final once it is finished.
   SegmentFlags flags;
   MediaTimestamp end_timestamp = 0;
-  bool has_timestamp_jump = false;  // Within the input's run, so every copy of the feed has it too.
+  bool has_timestamp_jump = false;  // Within the input's run, so every intact copy of the feed has it too.
+  bool is_jump_forward = false;     // No loop begins again with it, and it may be a loss that passed for a splice.
 
   [[nodiscard]] bool is_finished() const { return finish_time != kNever; }
   [[nodiscard]] TimePoint get_ingest_time() const { return arrivals.front().time; }
@@ -56,6 +57,8 @@ class InputBuffer {
   void add_gap(const Gap& gap, Junction junction);
   void add_datagram(TimePoint arrival_time, std::uint32_t id) { datagram_times_.emplace(id, arrival_time); }
   void record_timestamp_jump() { regular_position_ = get_finished_position() + kUnknownLag.max; }
+  // Forgets the last jump if it is within [`min_position`, `end_position`).
+  void discard_timestamp_jump(Duration min_position, Duration end_position);
   // Adds a cut at `offset`, which has media time `position`, unless there is one.
   void split_segment(InputOffset offset, Duration position);
   // Moves the end of the stream to an empty segment, unless it is in one. Requires has_ended.

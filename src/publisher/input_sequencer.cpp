@@ -295,8 +295,9 @@ bool InputSequencer::resume_stream(TimePoint now) {
   offset_ = succession_offset_ = point->offset;
   if (point->may_be_early) early_predecessor_ = commit->descriptor.segment;
   if (point->is_irregular) buffer_.record_timestamp_jump();
-  // A new timeline includes a gap at the very start of the input.
   const InputSegment& segment = *buffer_.find_segment(point->offset);
+  buffer_.discard_timestamp_jump(segment.position - point->regular_duration, segment.position);
+  // A new timeline includes a gap at the very start of the input.
   const Gap gap = point->gap.value_or(point->offset == 0 ? segment.gap.value_or(kNoGap) : kNoGap);
   position_offset_ = (continues_timeline ? commit->get_end_position() : 0s) + gap.duration - segment.position;
   placement_ = {.timeline = continues_timeline ? commit->descriptor.timeline : epoch_,

@@ -166,7 +166,7 @@ void StreamTracker::update_live_lock(TimePoint now, Record& record, LockContext 
     const InputOffset offset = std::max(commit.offset + match.displacement, buffer_.get_begin_offset());
     const Duration min_position = buffer_.get_segment_at(offset).position - record.regular_duration + commit.duration;
     return std::ranges::any_of(buffer_.get_segments(), [&](const InputSegment& each) {
-      return each.has_timestamp_jump && each.offset <= offset && each.position > min_position;
+      return each.has_timestamp_jump && !each.is_jump_forward && each.offset <= offset && each.position > min_position;
     });
   };
   context.is_looping = is_looping(commit.descriptor.segment) || std::ranges::any_of(result.matches, follows_own_jump);

@@ -143,6 +143,8 @@ class Planner {
       plan.junction = std::max(plan.junction, Junction::kNextByte);
       if ((!is_dated() && !is_near) || involves_file()) max_duration.reset();
     }
+    if (plan.junction == Junction::kSameRun && !commit_.flags.has_irregular_timestamps)
+      plan.regular_duration = record_.regular_duration;
     plan.may_be_early = record_.is_proven() && record_.lock->evidence != FeedLock::Evidence::kProven &&
                         buffer_.get_segment_at(offset).input_run_start_time > ingest_time + kUnknownLag.min;
     return plan;

@@ -22,7 +22,9 @@ struct Succession {
   bool is_input_short = false;  // The input has ended with nothing to add, and lacks the end of the stream.
   RunId compared_run = 0;       // Before a new timeline, and of another feed whatever the timestamps suggest.
   bool is_irregular = false;    // Its timestamps would not show a late copy of what precedes it.
-  bool may_be_early = false;    // It continues the run, but is too short to rule out a later iteration of a loop.
+  // Before `offset`, the stream has no timestamp jump for this long, so one of this input was a fault of its path.
+  Duration regular_duration{};
+  bool may_be_early = false;  // It continues the run, but is too short to rule out a later iteration of a loop.
 };
 
 struct SuccessionContext {

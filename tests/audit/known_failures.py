@@ -12,7 +12,6 @@ from record import PermittedGap
 
 BROWSER_RESUMPTION_TIME_S = 10  # From the return of its link until it plays.
 BACKLOG_DELIVERY_TIME_S = 1.5  # From the return of the only publisher until every viewer has its backlog.
-FEED_COMPARISON_TIME_S = 13
 # On WebSocket, after a link has changed to 10% loss and a round trip of 150 ms or more.
 WEBSOCKET_ADAPTATION_TIME_S = 20
 WEBSOCKET_MAX_SKIPPED_DURATION_S = 10
@@ -48,13 +47,6 @@ def permit_one_more_skip_in_each_fade(record):
         dataclasses.replace(gap, max_duration_s=gap.max_duration_s + 1.1) for gap in record.permitted_gaps])
 
 
-def permit_gap_event_after_feed_outage(record):
-    viewers = tuple(run.name for run in record.get_runs("watch"))
-    gaps = [PermittedGap(viewers, time, time + FEED_COMPARISON_TIME_S, max_duration_s=0)
-            for time, description in record.timeline if description == "restore the feed"]
-    return dataclasses.replace(record, permitted_gaps=record.permitted_gaps + gaps)
-
-
 def permit_one_false_loss(record):
     gap = PermittedGap(tuple(run.name for run in record.get_runs("watch")), record.feed_times[0], max_duration_s=1.1)
     return dataclasses.replace(record, permitted_gaps=[*record.permitted_gaps, gap])
@@ -66,9 +58,6 @@ KNOWN_FAILURES = [
     KnownFailure("a fade can cost a WebSocket viewer a segment that its link could carry",
                  ("websocket_fading_links", "browser_websocket_fading_links"), ("continuity", "screen"),
                  permit_one_more_skip_in_each_fade),
-    KnownFailure("a takeover soon after the standby's feed has returned reports a gap although nothing is missing",
-                 ("takeovers_srt_1s", "takeovers_srt_2s", "browser_takeovers_srt_2s"), ("continuity",),
-                 permit_gap_event_after_feed_outage),
     KnownFailure("WebSocket viewers skip after their link has become both lossy and distant",
                  ("websocket_link_changes", "browser_websocket_link_changes"), ("continuity", "recovery", "screen"),
                  permit_websocket_adaptation),

@@ -1349,6 +1349,26 @@ TEST(SuccessionTest, LateStandbyIsExactSoonAfterItsStart) {
   expect_whole_source(simulate_late_standby(20s, 34'500ms), 44s);
 }
 
+// The standby's feed has lost 2 s, which passed for a splice. A third publisher starts after the first takeover.
+TEST(SuccessionTest, ForwardTimestampJumpThatOnlyTheStandbyHadCausesNoGap) {
+  for (const Duration start_time : {3s, 15s}) {
+    for (const Duration kill_time : {24'500ms, 27'500ms}) {
+      SCOPED_TRACE(fmt::format("start_time={} kill_time={}", start_time / 1s, kill_time / 1ms));
+      const PublisherPlan standby{.start_time = start_time + 900ms,
+                                  .lag = 300ms,
+                                  .kill_time = kill_time + 5s,
+                                  .input_duration = 40s,
+                                  .is_standby = true,
+                                  .feed_loss_time = start_time < 10s ? 17s : 16s,
+                                  .feed_return_time = 19s,
+                                  .is_feed_loss_detected = false};
+      const PublisherPlan third{.start_time = kill_time + 1s, .input_duration = 40s, .is_standby = true};
+      expect_whole_source(simulate_succession({{{.kill_time = kill_time, .input_duration = 40s}, standby, third}, 46s}),
+                          40s);
+    }
+  }
+}
+
 // Its input is also that of a copy that is early by the rest of a loop that has just begun.
 TEST(SuccessionTest, LateStandbyThatHasJustStartedLosesNothingAndReportsAGapFromZero) {
   const SuccessionResult result = simulate_late_standby(30s, 34'500ms);

@@ -72,7 +72,7 @@ class ScriptedInput {
   void deliver_frame(TimePoint now, TimePoint arrival_time, Publisher& publisher) {
     if (position_ >= plan_.feed_loss_time && position_ < plan_.feed_return_time) {
       position_ += kFrameDuration;
-      if (position_ < plan_.feed_return_time) return;
+      if (position_ < plan_.feed_return_time || !plan_.is_feed_loss_detected) return;
       const Duration duration = plan_.feed_return_time - plan_.feed_loss_time;
       return publisher.add_input_gap(now, {duration, duration, duration});
     }

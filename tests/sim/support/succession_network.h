@@ -41,6 +41,7 @@ struct PublisherPlan {
   Duration feed_return_time = kNoTime;
   Duration encoder_start_position{};  // Its frames state their index from there.
   Duration intro_duration{};          // The first frames are those of encoder 0.
+  bool is_feed_loss_detected = true;  // Otherwise only the timestamps jump, as at a splice.
 };
 
 struct SuccessionPlan {
