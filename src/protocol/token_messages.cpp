@@ -68,9 +68,20 @@ std::uint64_t Revocation::compute_hash() const {
   return WireReader(compute_sha256(encode_statement(*this, buffer))).read_u64();
 }
 
+std::span<const std::uint64_t> Revocation::get_revoked_ids() const {
+  const std::span ids(token_ids);
+  if (is_for_default_stream()) return ids.subspan(1);
+  if (ids.empty() || Revocation{certificate, {ids.begin(), ids.end() - 1}}.compute_hash() != ids.back()) return ids;
+  return ids.first(ids.size() - 1);
+}
+
 Revocation sign_revocation(const IssuerKey& key, std::span<const std::uint64_t> token_ids) {
   Revocation revocation{key.certificate, {token_ids.begin(), token_ids.end()}};
-  if (key.scopes.empty()) revocation.token_ids.insert(revocation.token_ids.begin(), Revocation::kDefaultStreamMarker);
+  if (key.scopes.empty()) {
+    revocation.token_ids.insert(revocation.token_ids.begin(), Revocation::kDefaultStreamMarker);
+  } else if (!revocation.is_withdrawal() && std::ssize(token_ids) <= get_max_token_count(key)) {
+    revocation.token_ids.push_back(revocation.compute_hash());
+  }
   MessageBuffer buffer;
   revocation.signature = Signer(key.signer_seed).sign_message(encode_statement(revocation, buffer));
   return revocation;

@@ -21,10 +21,9 @@ struct Revocation {
   [[nodiscard]] bool is_for_default_stream() const {
     return certificate.scopes.count == 0 && !token_ids.empty() && token_ids.front() == kDefaultStreamMarker;
   }
-  // Without that marker.
-  [[nodiscard]] std::span<const std::uint64_t> get_revoked_ids() const {
-    return std::span(token_ids).subspan(is_for_default_stream() ? 1 : 0);
-  }
+  // Without that marker, and without a last ID that is the hash of the revocation before it. A server of 0.4.0 applies
+  // a marked revocation to all streams, and would confirm a wider one of the same IDs unsaved if it had no new ID.
+  [[nodiscard]] std::span<const std::uint64_t> get_revoked_ids() const;
   // Equal for equal `token_ids` and scopes.
   [[nodiscard]] std::uint64_t compute_hash() const;
   bool operator==(const Revocation&) const = default;
@@ -35,10 +34,8 @@ inline int get_max_token_count(const IssuerCertificate& certificate) {
                                                                     : Revocation::kMaxTokenCount;
 }
 
-// The most `token_ids` that sign_revocation takes.
-inline int get_max_token_count(const IssuerKey& key) {
-  return get_max_token_count(key.certificate) - (key.scopes.empty() ? 1 : 0);
-}
+// The most `token_ids` that leave room for the marker or the hash that sign_revocation adds.
+inline int get_max_token_count(const IssuerKey& key) { return get_max_token_count(key.certificate) - 1; }
 
 Revocation sign_revocation(const IssuerKey& key, std::span<const std::uint64_t> token_ids);
 // `verifier` has the publisher's public key.

@@ -30,7 +30,7 @@ class RevocationDirectoryTest : public testing::Test {
   [[nodiscard]] std::vector<std::uint64_t> load_token_ids() const {
     std::vector<std::uint64_t> token_ids;
     for (const auto& revocation : RevocationDatabase(directory_, key_).load_revocations())
-      token_ids.insert(token_ids.end(), revocation->token_ids.begin(), revocation->token_ids.end());
+      std::ranges::copy(revocation->get_revoked_ids(), std::back_inserter(token_ids));
     std::ranges::sort(token_ids);
     return token_ids;
   }

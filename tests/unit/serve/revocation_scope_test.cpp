@@ -1,6 +1,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "serve/denials.h"
 #include "serve/revocation_log.h"
 
@@ -40,6 +42,22 @@ TEST_F(RevocationScopeTest, KeyOfAnEarlierReleaseRevokesOnlyForTheDefaultStream)
   EXPECT_FALSE(log_.has_token_ids(revocation));
   ASSERT_TRUE(log_.add_revocation(revocation));
   EXPECT_TRUE(is_revoked("league/a"));
+}
+
+// A server of 0.4.0 saves a submission only if it has an ID that no revocation without scopes has listed.
+TEST_F(RevocationScopeTest, ServerOfVersion040SavesARevocationThatWidensOneOfTheDefaultStream) {
+  for (const char* prefix : {"", "league"}) {
+    std::set<std::uint64_t> listed_ids;
+    for (const std::uint64_t token_id : {7, 8, 9}) {
+      for (const IssuerKey& key : {make_key({}), make_key({prefix})}) {
+        const Revocation revocation = sign_revocation(key, {&token_id, 1});
+        const std::size_t previous_count = listed_ids.size();
+        listed_ids.insert(revocation.token_ids.begin(), revocation.token_ids.end());
+        EXPECT_GT(listed_ids.size(), previous_count) << prefix << token_id;
+        EXPECT_TRUE(std::ranges::equal(revocation.get_revoked_ids(), std::array{token_id}));
+      }
+    }
+  }
 }
 
 TEST_F(RevocationScopeTest, KnownIssueEditedKeyOfAnEarlierReleaseRevokesNamedStreams) {
