@@ -13,3 +13,7 @@ A full disk, a missing table and a later schema now each get their own advice in
 **Cost.** With 2,000,000 tokens in the file, one more `revoke` takes 0.12 to 0.32 s instead of 0.07 to 0.17 s. Revoking those 2,000,000 takes 4.3 to 5.2 s, and took 4.5 to 5.4 s (two real seeders on one busy machine, three alternating runs). Damage on the disk beneath an intact page cache stays invisible until the cache drops that page.
 
 **Test.** `ConfirmsOnlyIntoAFileThatItCanLoad`.
+
+**CPU time.** With a file of 21.7 MB, a seeder takes 108 ms of CPU time for each `revoke`, against 12 ms with 0.4.0 (one run of ten commands each, on a busy machine). That is about two checks, on the storage thread.
+The profile is flat: 39% kernel, mostly reads, 27% SQLite, and the rest decoding and comparing. A page cache that holds the whole file gained nothing in the `sqlite3` shell: 90 ms against 81 ms for one check.
+Merely reading the file takes 6 ms. Approaching that needs checksums of all pages, and a VFS that tells SQLite's own writes from foreign ones, which was not built. Submissions that arrive during a check share the next one, so the cost is bounded by one thread.

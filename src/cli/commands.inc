@@ -4,6 +4,7 @@ BRAIDCAST_COMMAND("stream-key", configure_stream_key_command, "Create the key th
 BRAIDCAST_COMMAND("issuer-key", configure_issuer_key_command, "Derive the key that issues tokens and cannot publish")
 BRAIDCAST_COMMAND("token", configure_token_command, "Issue viewer tokens or braidcast:// links that expire")
 BRAIDCAST_COMMAND("revoke", configure_revoke_command, "Revoke tokens on all seeders and end their sessions")
+BRAIDCAST_COMMAND("check-revocations", configure_check_revocations_command, "Check that a server would load a revocation file")
 BRAIDCAST_COMMAND("cdn-credential", configure_cdn_credential_command, "Derive from a token what an HLS player shows to the CDN")
 BRAIDCAST_COMMAND("page-config", configure_page_config_command, "Print the settings of the page that plays in a browser")
 BRAIDCAST_COMMAND("publish", configure_publish_command, "Cut an MPEG-TS stream into signed segments for the seeders")

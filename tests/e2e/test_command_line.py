@@ -5,7 +5,8 @@ import pytest
 
 from processes import REPOSITORY, allocate_address, allocate_port, run_braidcast
 
-DOCUMENTED_COMMANDS = ["keygen", "stream-key", "issuer-key", "token", "revoke", "cdn-credential", "page-config",
+DOCUMENTED_COMMANDS = ["keygen", "stream-key", "issuer-key", "token", "revoke", "check-revocations",
+                       "cdn-credential", "page-config",
                        "publish", "seed", "watch", "load", "status", "audience-report", "demo"]
 
 

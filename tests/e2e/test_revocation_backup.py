@@ -7,10 +7,10 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from processes import REPOSITORY, allocate_address, fetch_metrics, fetch_url, wait_until
+from processes import BRAIDCAST, REPOSITORY, allocate_address, fetch_metrics, fetch_url, wait_until
 from tokens import revoke_tokens
 
-BACKUP_COMMAND, RESTORE_COMMAND = re.findall(r"(?m)^sqlite3 .*", (REPOSITORY / "docs" / "tokens.md").read_text())
+BACKUP_COMMAND, RESTORE_COMMAND = re.findall(r"(?m)^.*BACKUP.*", (REPOSITORY / "docs" / "tokens.md").read_text())
 
 
 def start_seeder(deployment, state_name, address, *arguments):
@@ -28,6 +28,7 @@ def find_database(deployment, state_name):
 
 def start_command(deployment, command, database_path):
     command = command.replace("FILE", str(database_path)).replace("BACKUP", "backup.db")
+    command = command.replace("braidcast check", f"{BRAIDCAST} check")
     return deployment.start_process("sqlite3", ["sh", "-c", command], cwd=deployment.directory, start_new_session=True)
 
 
@@ -84,16 +85,26 @@ def test_no_confirmed_revocation_is_lost_by_backups_restorations_and_kills(deplo
         assert count_loaded_tokens(deployment, name) == len(confirmed_ids)
 
 
-def test_damaged_file_does_not_replace_the_backup(deployment):
-    start_seeder(deployment, "first", allocate_address())
-    path = find_database(deployment, "first")
-    assert start_command(deployment, BACKUP_COMMAND, path).wait(30) == 0
+def test_damaged_file_does_not_replace_the_backup_and_damaged_backup_is_not_restored(deployment):
+    addresses = [allocate_address(), allocate_address()]
+    for name, address in zip(("first", "second"), addresses):
+        start_seeder(deployment, name, address, "--peers", ",".join(addresses))
+    assert revoke_tokens(deployment, ",".join(addresses), "0123456789abcdef", "--timeout-s", 25).returncode == 0
     stop_seeders(deployment)
-    content, backup = path.read_bytes(), (deployment.directory / "backup.db").read_bytes()
-    for damaged_content in b"", content[:-4096] + bytes(4096):
+    path, backup_path = find_database(deployment, "first"), deployment.directory / "backup.db"
+    assert start_command(deployment, BACKUP_COMMAND, path).wait(30) == 0
+    content, backup = path.read_bytes(), backup_path.read_bytes()
+    record = bytes.fromhex(subprocess.check_output(["sqlite3", path, "SELECT hex(record) FROM revocations"], text=True))
+    offsets = [content.index(record) + offset for offset in (0, 40, 100, len(record) - 1)]  # One in each field.
+    flipped_contents = [content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1:] for offset in offsets]
+    for damaged_content in b"", content[:-4096] + bytes(4096), *flipped_contents:
         path.write_bytes(damaged_content)
         assert start_command(deployment, BACKUP_COMMAND, path).wait(30) != 0
-        assert (deployment.directory / "backup.db").read_bytes() == backup
+        assert backup_path.read_bytes() == backup
+        path.write_bytes(content)
+        backup_path.write_bytes(damaged_content)
+        assert start_command(deployment, RESTORE_COMMAND, path).wait(30) != 0
+        backup_path.write_bytes(backup)
 
 
 def test_process_that_is_paused_with_the_lock_blocks_no_start_and_no_confirmation(deployment):

@@ -43,6 +43,8 @@ const RevocationsByHash& RevocationStore::load_files() {
   return revocations_;
 }
 
+void RevocationStore::check_main_file() { RevocationTable(path_, kLockTimeout).visit_rows(make_row_reader()); }
+
 void RevocationStore::add_revocation(const RevocationPointer& revocation) {
   unsaved_.insert(*revocations_.emplace(revocation->compute_hash(), revocation).first);
 }
@@ -97,7 +99,7 @@ void RevocationStore::load_main_file() {
   for (bool uses_snapshot = false; exists(path_); uses_snapshot = !uses_snapshot) {
     try {
       if (uses_snapshot) return RevocationTable::visit_snapshot(path_, make_row_reader());
-      return RevocationTable(path_, kLockTimeout).visit_rows(make_row_reader());
+      return check_main_file();
     } catch (const SqliteError& error) {
       if (error.get_kind() != Kind::kLocked) throw;
     }

@@ -18,6 +18,8 @@ class RevocationStore {
 
   // Reads and verifies all files, and imports the text file of an earlier release. Throws UserError.
   const RevocationsByHash& load_files();
+  // Reads and verifies only the main file, which must exist. Throws SqliteError.
+  void check_main_file();
   void add_revocation(const RevocationPointer& revocation);
   // If it returns, load_files would succeed and have every revocation so far, even after a power loss. Throws
   // SqliteError or std::system_error.
