@@ -9,7 +9,7 @@ namespace {
 
 // Each repetition covers a lost datagram and draws a new member sample.
 constexpr Duration kHelloInterval = 200ms;
-// At most 5,000 Hellos per second, whose Welcomes are 45 Mbit/s.
+// At most 5,000 Hellos per second, whose Welcomes are 45 Mbit/s, and as many queries.
 constexpr Duration kBatchInterval = 10ms;
 constexpr int kMaxBatchSize = 50;
 constexpr SegmentNumber kMaxLagCount = 4;  // Two segments, each after an unused number.
@@ -36,19 +36,33 @@ PoolSurvey::PoolSurvey(const PoolSurveyConfig& config, NodeOutput& output)
 std::vector<SurveyedSeeder> PoolSurvey::get_seeders() const {
   std::map<ProcessId, Endpoint> listed_endpoints;
   for (const auto& [endpoint, entry] : entries_) {
-    if (entry.seeder.is_live && (entry.is_member || !listed_endpoints.contains(entry.process_id)))
+    if (entry.is_live() && (entry.is_member || !listed_endpoints.contains(entry.process_id)))
       listed_endpoints[entry.process_id] = endpoint;
   }
   std::vector<SurveyedSeeder> seeders;
   for (const auto& [endpoint, entry] : entries_) {
-    if (!entry.seeder.is_live || listed_endpoints.at(entry.process_id) == endpoint) seeders.push_back(entry.seeder);
-  }
-  if (!has_current_stream() || commits_.rbegin()->first == expiring_segment_) return seeders;
-  for (SurveyedSeeder& seeder : seeders) {
-    seeder.is_lagging = is_lagging(entries_.at(seeder.endpoint));
-    if (seeder.is_lagging) seeder.available_rate = {};
+    if (!entry.is_live() || listed_endpoints.at(entry.process_id) == endpoint)
+      seeders.push_back(describe_seeder(entry));
   }
   return seeders;
+}
+
+// A Welcome is about one stream, so it says nothing about a host on which that stream is not live.
+SurveyedSeeder PoolSurvey::describe_seeder(const Entry& entry) const {
+  SurveyedSeeder seeder = entry.seeder;
+  const auto stream = std::ranges::find(entry.streams, "", &SurveyedStream::name);
+  const bool is_carried = !entry.host || stream != entry.streams.end();
+  if (entry.host && seeder.is_live && is_carried && stream->is_live) {
+    seeder.available_rate = std::min(seeder.available_rate, entry.host->available_rate);
+  } else if (entry.host) {
+    seeder = *entry.host;
+    seeder.newest_segment = entry.seeder.newest_segment;
+    seeder.media_rate = entry.seeder.media_rate;
+  }
+  seeder.is_lagging =
+      is_carried && has_current_stream() && commits_.rbegin()->first != expiring_segment_ && is_lagging(entry);
+  if (seeder.is_lagging) seeder.available_rate = {};
+  return seeder;
 }
 
 // The Welcomes have different ages, so a segment that was published after a seeder's last one is no evidence.
@@ -96,9 +110,6 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   if (const auto refusal = decode_message<Refusal>(datagram.payload);
       refusal && refusal->token == hello_.refusal_token) {
     refusal_ = refusal;
-    entry->second.lacks_stream =
-        handshake_key_.stream == kDefaultStream &&
-        (refusal->reason == Refusal::Reason::kUnknownStream || refusal->reason == Refusal::Reason::kStreamNotInToken);
   }
   if (const auto answer = authenticate_control_message<SurveyAnswer>(datagram.payload, query_key_))
     return receive_answer(entry->second, *answer);
@@ -111,12 +122,7 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   const SurveyedSeeder& previous = entry->second.seeder;
   const DataRate available_rate =
       std::min(welcome->available_rate, previous.is_live ? previous.available_rate : welcome->upload_cap);
-  // A default stream that does not run offers no rate, and says nothing about the named streams of that seeder.
-  entry->second.lacks_stream =
-      handshake_key_.stream == kDefaultStream && newest_segment == 0 && welcome->available_rate == DataRate{};
-  entry->second.is_described_by_answer &= entry->second.lacks_stream;
-  if (!entry->second.is_described_by_answer)
-    entry->second.seeder = {datagram.source, true, welcome->upload_cap, available_rate, welcome->load, newest_segment};
+  entry->second.seeder = {datagram.source, true, welcome->upload_cap, available_rate, welcome->load, newest_segment};
   entry->second.seeder.media_rate = welcome->media_rate.value_or(DataRate{});
   entry->second.process_id = welcome->process_id;
   entry->second.clock = welcome->clock;
@@ -153,9 +159,8 @@ void PoolSurvey::receive_answer(Entry& entry, const SurveyAnswer& answer) {
     entry.next_stream = answer.next_stream > answer.first_stream ? std::optional(answer.next_stream) : std::nullopt;
     if (entry.next_stream) send_query(entry);
   }
-  if (!entry.lacks_stream) return;
-  entry.is_described_by_answer = true;
-  entry.seeder = {entry.seeder.endpoint, true, answer.upload_cap, answer.available_rate, answer.load};
+  if (!is_pool_survey()) return;
+  entry.host = {entry.seeder.endpoint, true, answer.upload_cap, answer.available_rate, answer.load};
   entry.process_id = answer.process_id;
   entry.unanswered_count = 0;
   for (const Endpoint& peer : answer.peers) add_entry(peer);
@@ -169,8 +174,11 @@ void PoolSurvey::process_timeouts(TimePoint now) {
     auto item = hello_queue_.extract(hello_queue_.begin());
     output_.send_message(item.mapped(), message);
     Entry& entry = entries_.at(item.mapped());
-    if (entry.next_stream || entry.lacks_stream) send_query(entry);
-    if (++entry.unanswered_count > kMaxUnansweredCount) entry.seeder = {item.mapped(), false, entry.seeder.upload_cap};
+    if (entry.next_stream || is_pool_survey()) send_query(entry);
+    if (++entry.unanswered_count > kMaxUnansweredCount) {
+      entry.seeder = {item.mapped(), false, entry.host.value_or(entry.seeder).upload_cap};
+      entry.host.reset();
+    }
     item.key() = now + kHelloInterval;
     hello_queue_.insert(std::move(item));
   }

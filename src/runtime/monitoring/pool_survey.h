@@ -17,7 +17,7 @@ struct PoolSurveyConfig {
 
 struct SurveyedSeeder {
   Endpoint endpoint;
-  bool is_live = false;  // It answers. The remaining fields, except `upload_cap`, are from its last Welcome.
+  bool is_live = false;  // It answers. The remaining fields, except `upload_cap`, are from its last reply.
   DataRate upload_cap;
   DataRate available_rate;  // The lowest of all its Welcomes.
   ServerLoad load;
@@ -51,17 +51,20 @@ class PoolSurvey : public Node {
 
  private:
   struct Entry {
-    SurveyedSeeder seeder;
+    SurveyedSeeder seeder;  // By its Welcomes.
     bool is_member = false;
     ProcessId process_id = 0;
     ClockReading clock;  // Of its last Welcome.
     int unanswered_count = 0;
-    bool lacks_stream = false;  // It has refused the Hello or has no segment, so its SurveyAnswers describe it.
-    bool is_described_by_answer = false;
+    std::optional<SurveyedSeeder> host;  // By its last SurveyAnswer, unless the survey is for one stream.
     std::optional<StreamNumber> next_stream = kDefaultStream;  // Unset once `streams` is complete.
     std::vector<SurveyedStream> streams;
+
+    [[nodiscard]] bool is_live() const { return seeder.is_live || host; }
   };
 
+  [[nodiscard]] SurveyedSeeder describe_seeder(const Entry& entry) const;
+  [[nodiscard]] bool is_pool_survey() const { return handshake_key_.stream == kDefaultStream; }
   [[nodiscard]] bool is_lagging(const Entry& entry) const;
   void send_query(const Entry& entry);
   void receive_answer(Entry& entry, const SurveyAnswer& answer);

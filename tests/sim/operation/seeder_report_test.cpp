@@ -78,6 +78,28 @@ TEST_F(SeederReportTest, IdleDefaultStreamDoesNotMakeASeederUnhealthy) {
   EXPECT_FALSE(get_statistics(3).is_cut_off);
 }
 
+TEST_F(SeederReportTest, SeedersWithPeersAreHealthyAfterTheDefaultStreamHasEndedOrStopped) {
+  const SeederConfig config{.publishers = {make_endpoint(kPublisherPort)}};
+  start_pool(config);
+  for (const bool has_end : {true, false}) {
+    start_publisher(kPublisherPort, 'd');
+    advance_time(8s);
+    has_end ? end_input(kPublisherPort) : kill_node(kPublisherPort);
+    advance_time(35s);
+    restart_seeder(3, config);
+    restart_seeder(kSeederCount + 1, config);
+    advance_time(10s);
+    for (int port = 1; port <= kSeederCount + 1; ++port) {
+      EXPECT_TRUE(get_statistics(port).is_accepting) << has_end << port;
+      EXPECT_FALSE(get_statistics(port).is_cut_off) << has_end << port;
+    }
+  }
+  set_isolated(4, true);
+  block_link(4, kSeederCount + 1);
+  advance_time(6s);
+  EXPECT_FALSE(get_statistics(4).is_accepting);
+}
+
 TEST_F(SeederReportTest, SeederListsNoStreamsUntilItHasCaughtUp) {
   publish_stream(0);
   advance_time(5s);

@@ -185,6 +185,38 @@ TEST_F(PoolSurveyTest, SeederLagsOnlyBehindSegmentsThatPrecedeItsWelcome) {
   }
 }
 
+TEST_F(PoolSurveyTest, HostDescribesASeederWhoseDefaultStreamIsAbsentEndedOrStopped) {
+  const ViewerToken token = issue_viewer_token(kPublisherKey, 1, 0);
+  const DataRate rate = DataRate::from_mbps(7);
+  for (const std::string_view state : {"absent", "ended", "stopped"}) {
+    SCOPED_TRACE(state);
+    PoolSurvey survey({token, 2, {kAddress}}, *this);
+    MessageBuffer buffer;
+    const auto deliver_replies = [&](const Endpoint& source, const Welcome& welcome, SurveyAnswer answer) {
+      survey.receive_datagram({}, {source, encode_message(welcome, derive_handshake_key(token.credential), buffer)});
+      answer.nonce = 2;
+      answer.process_id = welcome.process_id;
+      answer.available_rate = rate;
+      const MessageKey key = derive_access_key({token.credential.claims, token.credential.secret});
+      survey.receive_datagram({}, {source, encode_message(answer, key, buffer)});
+    };
+    Commit commit = make_segment(100).commit;
+    commit.flags.is_end_of_stream = state == "ended";
+    sign_record(commit, derive_signer(kPublisherKey));
+    Welcome first{.nonce = 2, .available_rate = rate, .newest_commit = commit};
+    first.upload_cap = rate;
+    first.process_id = 1;
+    deliver_replies(kAddress, first, {.peers = {kSecondAddress}, .streams = {{{"", state == "absent"}}}});
+    Welcome second{.nonce = 2};
+    second.process_id = 2;
+    if (state != "absent") second.newest_commit = commit;
+    deliver_replies(kSecondAddress, second, {.streams = {{{state == "absent" ? "league/a" : ""}}}});
+    EXPECT_THAT(
+        survey.get_seeders(),
+        testing::AllOf(testing::SizeIs(2), testing::Each(testing::Field(&SurveyedSeeder::available_rate, rate))));
+  }
+}
+
 TEST_F(PoolSurveyTest, RequestsTheNextPageOfStreamsAtOnceAndCountsIncompleteLists) {
   const ViewerToken token = issue_viewer_token(kPublisherKey, 1, 0);
   PoolSurvey survey({token, 2, {kAddress}}, *this);
