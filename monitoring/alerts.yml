@@ -28,10 +28,6 @@ groups:
         expr: >-
           rate(braidcast_seeder_reported_played_segments_total[1m])
           or irate(braidcast_seeder_reported_played_segments_total[5m]) and braidcast_seeder_reported_played_segments_total
-      - record: instance:braidcast_seeder_reported_played_segments:rate30s
-        expr: >-
-          rate(braidcast_seeder_reported_played_segments_total[30s])
-          or irate(braidcast_seeder_reported_played_segments_total[5m]) and braidcast_seeder_reported_played_segments_total
       - record: instance:braidcast_seeder_reported_skipped_segments:rate1m
         expr: >-
           rate(braidcast_seeder_reported_skipped_segments_total[1m])
@@ -48,9 +44,9 @@ groups:
         expr: >-
           rate(braidcast_seeder_timed_out_connections_total[1m])
           or irate(braidcast_seeder_timed_out_connections_total[5m]) and braidcast_seeder_timed_out_connections_total
-      # The audience: each viewer plays about one segment per second.
-      - record: stream:braidcast_played_segments:rate30s
-        expr: sum by (stream) (instance:braidcast_seeder_reported_played_segments:rate30s)
+      # The audience. Seeders derive it from the reported segments, whose duration differs among streams.
+      - record: stream:braidcast_viewers:avg30s
+        expr: sum by (stream) (avg_over_time(braidcast_seeder_stream_viewers[30s]) or braidcast_seeder_stream_viewers)
       - record: stream:braidcast_viewer_connections:sum
         expr: sum by (stream) (braidcast_seeder_viewer_connections)
       # The connections that a seeder would have if they followed capacity.
@@ -75,14 +71,25 @@ groups:
           / stream:braidcast_cyclic_probes:rate10m
           > clamp_max(count by (stream) (braidcast_seeder_viewer_connections), 60)
           or clamp_max(count by (stream) (braidcast_seeder_viewer_connections), 60)
+      - record: instance:braidcast_connections_before_hellos_absent:count
+        expr: >-
+          (instance:braidcast_connections_before_hellos_absent:count
+           or 0 * instance:braidcast_hellos_absent:timestamp_seconds
+              + on (stream) group_left () max_over_time(stream:braidcast_viewer_connections:sum[10m]))
+          and instance:braidcast_hellos_absent:timestamp_seconds
       # That absence, once it has lasted for a probe cycle. A viewer probes its candidates, except for about 4 senders,
       # round-robin at a mean interval below 3 s. Viewers that joined together do so in phase. Browsers probe only their
-      # spare sessions, so the absence shows nothing if under about 4% of the viewers are others.
+      # spare sessions, so the cycle shows nothing if under about 4% of the viewers are others. They probe at random when
+      # they join, so the absence also counts once the pool has gained 20 connections for each seeder.
       - record: instance:braidcast_hellos_overdue:seconds
         expr: >-
           time() - instance:braidcast_hellos_absent:timestamp_seconds
           >= on (stream) group_left () 3 * (stream:braidcast_probe_candidates:count - 4)
           unless on (stream) 30 * stream:braidcast_cyclic_probes:rate10m < 0.1 * stream:braidcast_viewer_connections:sum
+          or time() - instance:braidcast_hellos_absent:timestamp_seconds
+          and instance:braidcast_connections_before_hellos_absent:count
+              <= on (stream) group_left () max_over_time(stream:braidcast_viewer_connections:sum[10m])
+                                           - 20 * count by (stream) (braidcast_seeder_viewer_connections)
       # Viewers retry a seeder that they have left, which must not end its alert. While one fires, this is the lowest
       # count of the last 15 s, or of the last two samples. Otherwise it is the current count.
       - record: instance:braidcast_persistent_connections:count
@@ -151,9 +158,8 @@ groups:
       # A restarted seeder loses its count since the last scrape, so the connections must then confirm the drop.
       - alert: BraidcastAudienceDropped
         expr: >-
-          max_over_time(stream:braidcast_played_segments:rate30s[5m]) / 2 > 2.5
-          unless stream:braidcast_played_segments:rate30s
-                 > max_over_time(stream:braidcast_played_segments:rate30s[5m]) / 2
+          max_over_time(stream:braidcast_viewers:avg30s[5m]) / 2 > 2.5
+          unless stream:braidcast_viewers:avg30s > max_over_time(stream:braidcast_viewers:avg30s[5m]) / 2
           unless (stream:braidcast_viewer_connections:sum
                   > max_over_time(stream:braidcast_viewer_connections:sum[5m]) / 2
                   and on (stream) (braidcast_seeder_reported_played_segments_total
@@ -176,36 +182,43 @@ groups:
           summary: Viewers wait because the seeders that they reach are full, or are being shed
 
       # The rules above sum a pool's streams, so large ones would mask a small one.
+      # They suffice for a pool that has only the default stream, whose `stream_name` is empty.
+      - record: stream:braidcast_named_streams:count
+        expr: count by (stream) (group by (stream, stream_name) (braidcast_seeder_stream_live{stream_name!=""}))
       # A seeder that knows of no segment yet has an age of 0, and no vote.
       - alert: BraidcastStreamStopped
         expr: >-
-          min by (stream, stream_name) (braidcast_seeder_stream_segment_age_seconds{stream_name!=""} > 0) > 10
+          min by (stream, stream_name) (braidcast_seeder_stream_segment_age_seconds > 0) > 10
           and min by (stream, stream_name) (braidcast_seeder_stream_live and braidcast_seeder_stream_segment_age_seconds > 0) == 1
+          and on (stream) stream:braidcast_named_streams:count
         labels: {severity: critical}
         annotations:
-          summary: "Stream {{ $labels.stream_name }} has not ended, but gets no new segments"
+          summary: "Stream {{ or $labels.stream_name `(default)` }} has not ended, but gets no new segments"
       - alert: BraidcastStreamViewersSkipping
         expr: >-
-          sum by (stream, stream_name) (rate(braidcast_seeder_stream_skipped_segments_total{stream_name!=""}[1m])
-            or irate(braidcast_seeder_stream_skipped_segments_total{stream_name!=""}[5m]) and braidcast_seeder_stream_live)
+          sum by (stream, stream_name) (rate(braidcast_seeder_stream_skipped_segments_total[1m])
+            or irate(braidcast_seeder_stream_skipped_segments_total[5m]) and braidcast_seeder_stream_live)
           > 0.001 * sum by (stream, stream_name) (rate(braidcast_seeder_stream_played_segments_total[1m])
             or irate(braidcast_seeder_stream_played_segments_total[5m]) and braidcast_seeder_stream_live)
           and sum by (stream, stream_name) (braidcast_seeder_stream_viewers) >= 20
+          and on (stream) stream:braidcast_named_streams:count
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "The viewers of stream {{ $labels.stream_name }} skip over 0.1% of segments"
+          summary: "The viewers of stream {{ or $labels.stream_name `(default)` }} skip over 0.1% of segments"
       - alert: BraidcastStreamRefused
         expr: count by (stream, stream_name) ((max_over_time(braidcast_seeder_stream_refused[1m]) or braidcast_seeder_stream_refused) > 0)
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} seeders lack the memory or the bandwidth for stream {{ $labels.stream_name }}"
+          summary: "{{ $value }} seeders lack the memory or the bandwidth for stream {{ or $labels.stream_name `(default)` }}"
       - alert: BraidcastStreamRateExcess
-        expr: min by (stream, stream_name) (braidcast_seeder_stream_excess_rate{stream_name!=""}) == 1
+        expr: >-
+          min by (stream, stream_name) (braidcast_seeder_stream_excess_rate) == 1
+          and on (stream) stream:braidcast_named_streams:count
         for: 45s
         labels: {severity: warning}
         annotations:
-          summary: "The bitrate of stream {{ $labels.stream_name }} has risen beyond what the pool has room for"
+          summary: "The bitrate of stream {{ or $labels.stream_name `(default)` }} has risen beyond what the pool has room for"
 
       # A seeder refuses new viewers at 0.9 of its capacity.
       - alert: BraidcastSeederNearCap

@@ -102,10 +102,10 @@ tests:
       - {series: 'braidcast_publisher_published_segments_total{stream="dead"}', values: 1+5x49}
       - {series: 'braidcast_publisher_published_segments_total{stream="shrinking"}', values: 1+5x49}
       - {series: 'braidcast_publisher_published_segments_total{stream="tiny"}', values: 1+5x49}
-      - {series: 'braidcast_seeder_reported_played_segments_total{stream="cut"}', values: 0+500x24 12000x24}
-      - {series: 'braidcast_seeder_reported_played_segments_total{stream="dead"}', values: 0+500x24 stale}
-      - {series: 'braidcast_seeder_reported_played_segments_total{stream="shrinking"}', values: 0+600x24 14800+400x24}
-      - {series: 'braidcast_seeder_reported_played_segments_total{stream="tiny"}', values: 0+10x24 240x24}
+      - {series: 'braidcast_seeder_stream_viewers{stream="cut"}', values: 100x24 0x24}
+      - {series: 'braidcast_seeder_stream_viewers{stream="dead"}', values: 100x24 stale}
+      - {series: 'braidcast_seeder_stream_viewers{stream="shrinking"}', values: 120x24 80x24}
+      - {series: 'braidcast_seeder_stream_viewers{stream="tiny"}', values: 2x24 0x24}
     promql_expr_test:
       - *no_alerts
       - <<: *no_alerts
@@ -233,6 +233,7 @@ tests:
       - {series: 'up{job="braidcast", instance="a"}', values: 1x48}
       - {series: 'braidcast_publisher_published_segments_total{instance="a"}', values: 9+15x24 369x24}
       - {series: 'braidcast_seeder_reported_played_segments_total{instance="s"}', values: 0+150x24 3600x24}
+      - {series: 'braidcast_seeder_stream_viewers{instance="s"}', values: 10x24 0x24}
       - {series: 'braidcast_seeder_reported_skipped_segments_total{instance="s"}', values: 0x24 9+9x24}
     promql_expr_test: &stops_after_6m
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[6m])', eval_time: 6m, exp_samples: []}
@@ -249,6 +250,7 @@ tests:
       - {series: 'up{job="braidcast", instance="a"}', values: 1x12}
       - {series: 'braidcast_publisher_published_segments_total{instance="a"}', values: 9+60x6 369x6}
       - {series: 'braidcast_seeder_reported_played_segments_total{instance="s"}', values: 0+600x6 3600x6}
+      - {series: 'braidcast_seeder_stream_viewers{instance="s"}', values: 10x6 0x6}
       - {series: 'braidcast_seeder_reported_skipped_segments_total{instance="s"}', values: 0x6 9+9x6}
     promql_expr_test: *stops_after_6m
 
@@ -258,6 +260,7 @@ tests:
       - {series: 'up{job="braidcast", instance="a"}', values: 1x6}
       - {series: 'braidcast_publisher_published_segments_total{instance="a"}', values: 9+120x3 369x3}
       - {series: 'braidcast_seeder_reported_played_segments_total{instance="s"}', values: 0+1200x3 3600x3}
+      - {series: 'braidcast_seeder_stream_viewers{instance="s"}', values: 10x3 0x3}
       - {series: 'braidcast_seeder_reported_skipped_segments_total{instance="s"}', values: 0x3 9+9x3}
     promql_expr_test: *stops_after_6m
 
@@ -379,6 +382,24 @@ tests:
         exp_samples:
           - {labels: '{alertname="BraidcastViewersRefused"}', value: 1}
       - {<<: *no_alerts, eval_time: 5m}
+
+  - name: the default stream stops and loses its audience beside a named stream with short segments
+    interval: 5s
+    input_series:
+      - *publishing
+      - {series: 'braidcast_seeder_reported_played_segments_total{instance="s"}', values: 0+600x24 14800+400x24}
+      - {series: 'braidcast_seeder_stream_live{instance="s"}', values: 1x49}
+      - {series: 'braidcast_seeder_stream_segment_age_seconds{instance="s"}', values: 1x24 5+5x24}
+      - {series: 'braidcast_seeder_stream_viewers{instance="s"}', values: 40x24 0x24}
+      - {series: 'braidcast_seeder_stream_live{instance="s", stream_name="short"}', values: 1x49}
+      - {series: 'braidcast_seeder_stream_viewers{instance="s", stream_name="short"}', values: 8x49}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="BraidcastStreamStopped"}', value: 1}
+          - {labels: '{alertname="BraidcastAudienceDropped"}', value: 1}
 
   - name: named streams fail beside a healthy one and one that has ended
     interval: 5s

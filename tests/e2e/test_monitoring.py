@@ -178,6 +178,28 @@ def test_an_unused_seeder_has_no_alert_if_all_viewers_are_browsers(tmp_path):
     check_alert_states(tmp_path, series, 5, 'instance="tested"', dict.fromkeys(range(0, 300, 5), False))
 
 
+@pytest.mark.parametrize("interval_s", [5, 60])
+@pytest.mark.parametrize("is_reachable", [False, True])
+def test_a_seeder_that_no_joining_browser_probes_is_unreachable(tmp_path, is_reachable, interval_s):
+    """Each of the other five seeders gains one connection in 2 s, until 300 s."""
+    series = {'healthy{instance="tested"}': lambda _: 1,
+              'seeder_viewer_connections{instance="tested"}': lambda _: 0,
+              'seeder_viewer_hellos_total{instance="tested"}': lambda time_s: is_reachable * min(time_s, 300),
+              'seeder_cyclic_probes_total{instance="tested"}': lambda _: 0}
+    for instance in "tested", *range(5):
+        series[f'server_capacity_bytes_per_second{{instance="{instance}"}}'] = lambda _: 10 ** 8
+        series.setdefault(f'seeder_viewer_connections{{instance="{instance}"}}', lambda time_s: min(time_s, 300) // 2)
+    states = dict.fromkeys(range(100 + 2 * interval_s, 1200, 5), not is_reachable)
+    check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastSeederUnreachable"', states)
+
+
+@pytest.mark.xfail(strict=True, reason="browsers that already play probe no further seeder")
+def test_known_issue_a_firewalled_seeder_raises_an_alert_while_no_browser_joins(tmp_path):
+    series = make_large_pool_series(14, has_loss=False)
+    series |= {name: lambda _: 0 for name in series if "cyclic_probe" in name or "hellos" in name}
+    check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederUnreachable"', {300: True})
+
+
 @pytest.mark.parametrize("has_loss", [False, True])
 @pytest.mark.parametrize("seeder_count, max_delay_s", [(40, 160), (60, 220), (200, 220)])
 def test_a_seeder_of_a_large_pool_is_unreachable_after_a_missed_probe_cycle(tmp_path, seeder_count, max_delay_s,
@@ -195,6 +217,8 @@ def test_restarts_of_seeders_are_no_drop_of_an_audience_that_is_connected(tmp_pa
     def count_played_segments(time_s):
         return 30 * time_s if time_s < 360 else 0 if has_audience_left else 30 * (time_s - 355)
     series = {'seeder_reported_played_segments_total{instance="s"}': count_played_segments,
+              'seeder_stream_viewers{instance="s"}':
+                  lambda time_s: 30 * (time_s < 360 or time_s > 360 and not has_audience_left),
               'seeder_viewer_connections{instance="s"}': lambda time_s: 120 * (time_s < 360 or not has_audience_left)}
     states = dict.fromkeys(range(370, 480, 5), has_audience_left)
     check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastAudienceDropped"', states)
