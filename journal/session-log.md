@@ -42,3 +42,16 @@ The first row cannot resolve 2%. The other two give about 0.6%, for sessions tha
 The first plot of that match had labels such as `1e+06` that overlapped the axis title.
 
 The fuzzer of the parser and the reports ran 77,946 inputs in 4 minutes with AddressSanitizer and UBSan, and found nothing.
+
+## The report and `status` against the viewers' events
+
+One run on real processes of one busy machine had 7 seeders of 12 Mbit/s, and three streams of 700 kbit/s with keyframe intervals of 0.4, 1 and 2.52 s. 111 `watch` viewers overfilled the pool. A fifth of them had 3% loss and 100 ms, and
+one had a stalled player. Two Chromium pages and one of Firefox played too. One seeder was killed and restarted, another and a viewer were paused for 7 s, and three tokens were revoked.
+
+| figure | viewers' events | report |
+| --- | --- | --- |
+| sessions, including 14 that never played | 114 | 114 |
+| played segments | 9,595 | 9,595 |
+| skipped time | 301,842 ms | 301,840 ms |
+
+Each viewer's own played count was exact. Three surveys of `status` gave 91, 95 and 97 viewers, where the events show 92, 96 and 97, and no spare capacity. No stream's count was wrong by more than one viewer, which is 3% of one stream and 1.1% of the audience.

@@ -23,9 +23,20 @@ bool OfferReporter::add_offer(TimePoint now, const ConnectionOffer& offer, const
     send_report(now, {offer, credential}, meter_.take_report(now));
     return true;
   }
-  if (connections_.size() == kFinalReportCopyCount) connections_.erase(connections_.begin());
-  connections_.emplace_back(offer, credential);
+  keep_connection({offer, credential});
   return false;
+}
+
+void OfferReporter::observe_datagram(const Datagram& datagram, const Paths& paths) {
+  if (!has_message_type(datagram.payload, MessageType::kReset)) return;
+  const Path* path = find_path(paths, datagram.source);
+  if (path != nullptr && takes_reports(*path) && path->get_connection().value().decode_reset(datagram.payload))
+    keep_connection(path->get_connection().value());
+}
+
+void OfferReporter::keep_connection(ClientConnection connection) {
+  if (connections_.size() == kFinalReportCopyCount) connections_.erase(connections_.begin());
+  connections_.push_back(std::move(connection));
 }
 
 TimePoint OfferReporter::compute_report_time() const {
@@ -35,9 +46,9 @@ TimePoint OfferReporter::compute_report_time() const {
 }
 
 void OfferReporter::finish_session(TimePoint now, const Paths& paths) {
-  const bool has_recipient = std::ranges::any_of(paths, [](const auto& path) { return takes_reports(*path); });
+  const bool has_recipient = meter_.select_final_recipient(paths);
   for (const ClientConnection& connection : std::exchange(connections_, {})) {
-    if (!has_recipient && connection.get_offer().is_valid(now))
+    if (!has_recipient && (connection.is_open() || connection.get_offer().is_valid(now)))
       send_report(now, connection, meter_.make_final_report(now));
   }
   first_offer_time_ = kNever;

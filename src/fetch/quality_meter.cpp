@@ -124,6 +124,16 @@ std::optional<QualityReport> QualityMeter::take_due_report(TimePoint now, const 
   return take_report(now);
 }
 
+bool QualityMeter::select_final_recipient(const Paths& paths) {
+  const auto get_priority = [this](const auto& path) {
+    return std::tuple(takes_reports(*path), !path->is_suspected(), is_recipient(*path));
+  };
+  const auto path = std::ranges::max_element(paths, {}, get_priority);
+  if (path == paths.end() || !takes_reports(**path)) return false;
+  session_.recipient = (*path)->get_endpoint();
+  return true;
+}
+
 QualityReport QualityMeter::take_report(TimePoint now) {
   session_.report_time = now;
   session_.reported_skip_count = session_.report.skipped_segments;

@@ -46,6 +46,8 @@ class QualityMeter final : public NodeOutput {
   [[nodiscard]] bool has_unreported_skip() const {
     return session_.report.skipped_segments != session_.reported_skip_count;
   }
+  // Replaces a recipient that no longer takes reports. Returns false if none of `paths` does.
+  bool select_final_recipient(const Paths& paths);
   [[nodiscard]] bool is_recipient(const Path& path) const { return path.get_endpoint() == session_.recipient; }
   // Returns none unless the sender of `path` takes reports.
   [[nodiscard]] std::optional<QualityReport> make_final_report(TimePoint now, const Path& path) const;

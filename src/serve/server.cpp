@@ -164,7 +164,7 @@ void Server::process_timeouts(TimePoint now) {
     if (const Connection& connection = connections_[*index]; connection.get_expiry_time() <= now) {
       statistics_.timed_out_viewer_count +=
           connection.role == Claims::Role::kViewer && connection.end_time > now ? 1 : 0;
-      if (connection.role == Claims::Role::kViewer) expired_connections_.add_connection(connection);
+      expired_connections_.add_connection(connection, streams_[connection.stream_index].content->get_stream_name());
       close_connection(now, *index);
     } else {
       scheduler_.schedule_connection(now, *index);
@@ -235,8 +235,12 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
     if (connection.get_expiry_time() > now) index = entry->second;
   }
   if (!index) {
-    if (request->is_closing) expired_connections_.count_report(datagram.payload, *request, statistics_);
-    if (request->is_closing || now - arrival_time > kMaxAnsweredAge) return;
+    if (request->is_closing) {
+      if (auto record = expired_connections_.count_report(datagram.payload, *request, statistics_))
+        session_recorder_.add_late_record(now.time_since_epoch() + get_unix_time_offset(), std::move(*record));
+      return;
+    }
+    if (now - arrival_time > kMaxAnsweredAge) return;
     const StreamNumber stream = peek_stream(datagram.payload).value_or(kDefaultStream);
     if (now - arrival_time > kMinBacklog && reset_filter_.has_welcome_after(arrival_time, datagram.source, stream))
       return;
@@ -451,6 +455,7 @@ void Server::close_denied_connections(TimePoint now) {
     if (connection.id == 0 ||
         !denials.find_reason(connection.get_claims(), streams_[connection.stream_index].content->get_stream_name()))
       continue;
+    expired_connections_.add_connection(connection, streams_[connection.stream_index].content->get_stream_name());
     close_connection(now, index);
     ++statistics_.denied_connection_count;
   }

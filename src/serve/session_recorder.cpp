@@ -45,6 +45,11 @@ void SessionRecorder::add_report(TimePoint now, Duration unix_time_offset, const
   if (entry.has_new_state || now - entry.write_time >= interval) try_write(now, entry);
 }
 
+void SessionRecorder::add_late_record(Duration unix_time, SessionRecord record) {
+  record.unix_time_ms = unix_time / 1ms;
+  if (sink_ != nullptr) sink_->add_record(record);
+}
+
 void SessionRecorder::remove_connection(TimePoint now, ConnectionId id, ConnectionEnd end) {
   const auto iterator = entries_.find(id);
   if (iterator == entries_.end()) return;

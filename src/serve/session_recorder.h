@@ -22,6 +22,8 @@ class SessionRecorder {
   [[nodiscard]] bool has_sink() const { return sink_ != nullptr; }
   void add_report(TimePoint now, Duration unix_time_offset, const Connection& connection, std::string_view stream_name,
                   const QualityReport& report);
+  // For the last report of a connection that has already ended.
+  void add_late_record(Duration unix_time, SessionRecord record);
   void remove_connection(TimePoint now, ConnectionId id, ConnectionEnd end);
   // Writes the held reports that no later one has replaced in time. It needs no timeout of its own, because a
   // connection that is in use causes many.

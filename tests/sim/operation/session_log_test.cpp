@@ -101,6 +101,7 @@ TEST_F(SessionLogTest, ExpiryIsTheEndOfTheSession) {
   start_viewer(kViewerPort, {3}, make_token(7, 20s));
   advance_time(20s);
   EXPECT_EQ(make_report(7)["fan"]["sessions"].at(0)["end"], "expired");
+  EXPECT_EQ(make_report(7)["played_segments"], count_played('a'));
 }
 
 TEST_F(SessionLogTest, DroppedSegmentCountsAsSkippedAndNotAsPlayed) {
@@ -126,6 +127,28 @@ TEST_F(SessionLogTest, LinkOutageIsNotBlamedOnTheDevice) {
   const AudienceJson incidents = make_report(7)["fan"]["sessions"].at(0)["incidents"];
   EXPECT_GE(incidents.size(), 3);
   for (const AudienceJson& incident : incidents) EXPECT_NE(incident["cause"], "device");
+}
+
+TEST_F(SessionLogTest, EachSwitchLogsAFinalReportAlsoAfterTheLossOfItsRecipient) {
+  Viewer& viewer = start_viewer(kViewerPort, {3}, make_token(7));
+  Random random(1);
+  for (int count = 0; count < 60; ++count) {
+    advance_time(from_seconds(random.draw_between(1, 6)));
+    if (count % 4 == 3) {
+      const int port = 3 + count / 4 % (kSeederCount - 2);
+      kill_node(port);
+      start_seeder(port, {.peers = make_endpoints({1, 2}), .session_sink = this});
+      advance_time(from_seconds(random.draw_between(0.7, 1.5)));
+    }
+    viewer.switch_stream(get_time(), count % 2 == 0 ? "league/b" : "league/a");
+  }
+  advance_time(5s);
+  stop_viewer(viewer);
+  std::set<std::uint64_t> session_ids;
+  for (const SessionRecord& record : records) {
+    if (record.report.is_final) session_ids.insert(record.report.session_id);
+  }
+  EXPECT_EQ(session_ids.size(), 61);
 }
 
 TEST_F(SessionLogTest, SessionBeforeASwitchIsLoggedWithoutItsFinalReport) {
