@@ -12,8 +12,10 @@ and the corruption flag of a seeder's only client lasts until another arrives.
 
 **Cost.** One hash lookup for each connection and second. An audience with one token and one address has four votes once three other clients use its seeder.
 
-**Open.** A token without a viewer limit at many addresses looks like an audience. Two lying peers can still supply the three samples that lower the measured uplink. A majority of peers would stop that, but
-the estimator needs three samples to follow a real change quickly, and a pool of three has only two peers.
+**Lying peers.** Two peers could supply in turn the three samples that lower the measured uplink. A lower estimate now needs samples near it from three different peers, or from all that supplied the last 12.
+Excluding the last two peers from the next train was rejected, because it stops the measurement while only two answer. With three peers, a real fall takes one more sample on average.
+
+**Open.** A token without a viewer limit at many addresses looks like an audience: `load` and an operator's shared link send just that. Three lying peers still decide. A majority of up to 127 peers would take 64 samples, while the link drops media.
 
 **Test.** `TokenShareTest.LossReportsOfManyConnectionsOfOneClientDoNotLowerTheCapacity`, `CorruptionReportTest.ManyConnectionsOfOneClientHaveNoEffect` and `FlagOfTheOnlyClientEndsWhenAnotherArrives`.
-The open cases are `KnownIssueOneTokenAtManyAddressesFlagsASeeder` and `UplinkEstimatorTest.KnownIssueTwoLyingPeersLowerTheEstimate`.
+`UplinkEstimatorTest.ThreePeersLowerTheEstimateAndTwoLyingOnesDoNot` covers the peers. The open cases are `KnownIssueOneTokenAtManyAddressesFlagsASeeder` and `UplinkEstimatorTest.KnownIssueThreeLyingPeersLowerTheEstimate`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <set>
 #include <span>
 
 #include "serve/paced_output.h"
@@ -41,12 +42,19 @@ struct SampleWindow {
 };
 constexpr std::array<SampleWindow, 5> kWindows{{{3, 70}, {6, 9.7}, {12, 5.5}, {24, 4.4}, {48, 4}}};
 
+// A lower estimate needs the samples of this many peers, or of all that have supplied the latest ones.
+constexpr std::size_t kPeerQuorum = 3;
+constexpr std::size_t kPeerHistorySize = 12;
+constexpr double kMaxSupportingRateRatio = 2;  // Of a sample that supports an estimate, to that estimate.
+
 }  // namespace
 
-void UplinkEstimator::add_sample(DataSize size, Duration gap) {
+void UplinkEstimator::add_sample(DataSize size, Duration gap, const Endpoint& peer) {
   gap = std::clamp(gap, Duration{1}, kMaxGap);
   train_rate_ = limit_rate(size / gap);
-  samples_.insert(samples_.begin(), {size, gap});
+  samples_.insert(samples_.begin(), {size, gap, peer});
+  peers_.insert(peers_.begin(), peer);
+  peers_.resize(std::min(peers_.size(), kPeerHistorySize));
   samples_.resize(std::min(samples_.size(), kWindows.back().sample_count));
   for (const auto& [sample_count, error_factor] : kWindows) {
     if (samples_.size() < sample_count) return;
@@ -66,13 +74,22 @@ void UplinkEstimator::add_sample(DataSize size, Duration gap) {
     const DataRate high =
         is_measurable ? limit_rate(std::max(DataRate{1 / (fit.byte_duration - error)}, fit.median_rate)) : upload_cap_;
     const bool has_risen = low > rate_ * (1 + kRateTolerance) || (low == upload_cap_ && rate_ < upload_cap_);
-    const bool has_fallen = high < rate_ * (1 - kRateTolerance) && gap >= kMinGap && size >= kMinSampleSize;
+    const bool has_fallen = high < rate_ * (1 - kRateTolerance) && gap >= kMinGap && size >= kMinSampleSize &&
+                            has_peer_quorum(high, sample_count);
     if (has_risen || has_fallen) {
       rate_ = high;
       samples_.resize(sample_count);  // The older ones describe the previous rate.
       return;
     }
   }
+}
+
+bool UplinkEstimator::has_peer_quorum(DataRate rate, std::size_t sample_count) const {
+  std::set<Endpoint> supporting_peers;
+  for (const Sample& sample : std::span(samples_).first(sample_count)) {
+    if (sample.size / sample.gap <= rate * kMaxSupportingRateRatio) supporting_peers.insert(sample.peer);
+  }
+  return supporting_peers.size() >= std::min(kPeerQuorum, std::set(peers_.begin(), peers_.end()).size());
 }
 
 // A least-squares fit of the gaps to the sizes.

@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include "common/endpoint.h"
 #include "protocol/part.h"
 
 namespace braidcast {
@@ -20,8 +21,9 @@ class UplinkEstimator {
     rate_ = rate_ == upload_cap_ ? upload_cap : std::min(rate_, upload_cap);
     upload_cap_ = upload_cap;
   }
-  // The link carried `size` between the arrivals of a train's first and last packets, which were `gap` apart.
-  void add_sample(DataSize size, Duration gap);
+  // The link carried `size` between the arrivals of a train's first and last packets, which were `gap` apart at
+  // `peer`.
+  void add_sample(DataSize size, Duration gap, const Endpoint& peer = {});
   // Whether the latest sample agrees with the estimate.
   [[nodiscard]] bool is_confirmed() const;
 
@@ -35,6 +37,7 @@ class UplinkEstimator {
   struct Sample {
     DataSize size;
     Duration gap{};
+    Endpoint peer;
   };
   // Durations are in seconds.
   struct Fit {
@@ -47,12 +50,15 @@ class UplinkEstimator {
 
   // Of the latest `sample_count` samples.
   [[nodiscard]] Fit fit_samples(std::size_t sample_count) const;
+  // Whether enough different peers have measured about `rate` or less, in the latest `sample_count` samples.
+  [[nodiscard]] bool has_peer_quorum(DataRate rate, std::size_t sample_count) const;
   [[nodiscard]] DataRate limit_rate(DataRate rate) const;
 
   DataRate upload_cap_;
   DataRate rate_;
   DataRate train_rate_;          // Of the latest train, however short it was.
   std::vector<Sample> samples_;  // Newest first.
+  std::vector<Endpoint> peers_;  // Of the latest samples, also those of a previous rate. Newest first.
   double exact_share_ = 1;       // Of the recent fits of three samples.
 };
 

@@ -92,7 +92,7 @@ void UplinkProber::receive_probe(TimePoint now, const Datagram& datagram, const 
   (probe.id == train->id ? first_time : last_time) = probe.arrival_time;
   if (!first_time || !last_time || std::exchange(sampled_peer_, train->peer) == train->peer) return;
   ++sample_count_;
-  estimator_.add_sample(train->size, *last_time - *first_time);
+  estimator_.add_sample(train->size, *last_time - *first_time, train->peer);
   const Duration interval = std::max(kMinInterval, kMinProbeSize * 4 / (get_rate() * kTrainShare));
   schedule_train(estimator_.is_confirmed() ? now + interval : now);
 }
