@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include <map>
 #include <set>
 
 #include "common/random.h"
@@ -40,23 +41,43 @@ TEST(ViewerReporterTest, DoesNotDependOnOneCounterInASmallPool) {
   EXPECT_GE(counters.size(), 3);
 }
 
-// Expected failure: each seeder selects the counter among the 128 members that it knows.
-TEST(ViewerReporterTest, KnownIssueSeedersOfALargePoolReportToDifferentCounters) {
+// Returns the ratio of 100 tokens, each with three viewers of four senders, whose viewers all reach one counter in one
+// period. Each sender knows a random sample of the `seeder_count` members.
+double measure_counted_ratio(std::size_t seeder_count) {
+  constexpr int kTokenCount = 100;
+  constexpr int kViewerCount = 3;
   Random random(1);
-  std::set<Endpoint> counters;
-  for (int seeder_index = 0; seeder_index < 10; ++seeder_index) {
-    ServerHarness harness;
+  std::map<std::pair<std::uint64_t, Endpoint>, std::set<int>> viewers_by_counter;
+  for (int sender_index = 0; sender_index < 4 * kViewerCount; ++sender_index) {
+    ServerHarness harness(/*cap_mbps=*/1000);
     std::vector<MemberRecord> members(kDirectoryBucketCount);
-    for (MemberRecord& member : members) member.endpoint = Endpoint::from_ipv4(random.draw_index(3000), 7000);
+    for (MemberRecord& member : members) member.endpoint = Endpoint::from_ipv4(random.draw_index(seeder_count), 7000);
     harness.server.set_host_state(harness.now, {.neighbors = std::make_shared<std::vector<MemberRecord>>(members)});
-    harness.connect_client(1, {.token_id = 7, .is_issued = true, .viewer_limit = 1});
+    for (std::uint64_t index = 1; index <= kTokenCount; ++index)
+      harness.connect_client(1, {.token_id = index * 1000, .is_issued = true, .viewer_limit = kViewerCount - 1});
     for (int step = 0; step < 3; ++step, harness.advance_time(1s)) harness.server.process_timeouts(harness.now);
     for (const SentBurst& burst : harness.sent) {
-      if (decode_control_message<ViewerReport>(burst.message)) counters.insert(burst.destination);
+      const auto report = decode_control_message<ViewerReport>(burst.message).value_or(ViewerReport{});
+      for (const ViewerActivity& entry : report.entries)
+        viewers_by_counter[{entry.token_id, burst.destination}].insert(sender_index % kViewerCount);
     }
   }
-  ASSERT_FALSE(counters.empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(counters.size(), 2U), "counters.size()");
+  std::set<std::uint64_t> counted_token_ids;
+  for (const auto& [key, viewers] : viewers_by_counter) {
+    if (viewers.size() == kViewerCount) counted_token_ids.insert(key.first);
+  }
+  return static_cast<double>(counted_token_ids.size()) / kTokenCount;
+}
+
+TEST(ViewerReporterTest, OverAQuarterOfTheTokensOfAPoolOf3000AreCountedInOnePeriod) {
+  EXPECT_GT(measure_counted_ratio(3000), 0.25);
+}
+
+// Expected failure: each seeder selects the counters among the 128 members that it knows.
+TEST(ViewerReporterTest, KnownIssueSeedersOfAVeryLargePoolReportToDifferentCounters) {
+  const double counted_ratio = measure_counted_ratio(8000);
+  EXPECT_GT(counted_ratio, 0.02);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(counted_ratio, 0.25), "counted_ratio");
 }
 
 }  // namespace
