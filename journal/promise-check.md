@@ -446,3 +446,11 @@ Of the 170 reproductions, 165 passed from the adapted copy, 16 at a time on ten 
 
 The seven that need idle cores ran beside CI, and **six have no valid result**. `revocations_stall_seeders` passed. Five refused to run, because their cores were busier than they require.
 `large_pool_does_not_recover_from_a_restart` failed, but its cores were 99% busy before the restart, so that shows neither a defect nor its absence.
+
+## Tests for the three outdated scripts
+
+| script | test |
+| --- | --- |
+| `aliased_seeder_is_asked_for_more_than_its_cap` | `SenderAliasTest.ProcessHasOneConnectionAndKeepsItsBudgetAtAnotherAddress` permits no second budget, where the script allowed 2% over the cap. |
+| `events_file_is_corrupted` | `test_events_stay_whole_lines_and_block_no_seeder` has the size limit and the torn line. No test had the script's real report and page settings, so `test_events_option_refuses_a_real_report_and_the_settings_of_a_page` was added. |
+| `last_frame_covers_hls_fallback` | `test_blocked_page_reports_what_it_missed_and_a_stopped_player_uncovers_the_video` requires a hidden canvas after a player with a picture is destroyed, which every move to HLS does. |

@@ -8,3 +8,6 @@ Found by an independent test of access. One address can no longer exclude browse
 same kind of packets, so any bound on the flood also applies to the browser. No bound would break the cap.
 
 **Test.** `WebTransportTest.KnownIssueFloodOfHandshakesDelaysABrowser`.
+
+The bound was checked against the test: its 50 flooding clients and its browser run the same code from one address, and differ only in their order of arrival. A page cannot mark its handshake, because
+the token and the URL's path travel only after it. Any order of service therefore gives the browser the same chance as each of the others. A Retry excludes only forged addresses.

@@ -31,3 +31,6 @@ A process at nice 19 does delay the seeders, and still raises their report from 
 and 19% in system calls, and the seeders reported 62%; no viewer skipped. Dividing the system time in the ratio of the user times would
 give 11% for those counters, because a seeder spends over nine tenths of its time in the kernel. That would hide a busy pool, so it was
 not adopted. Since 0.4.0, [no alert uses that estimate](../alert-evidence.md).
+
+Reading the system time of each process with a positive nice value was measured too, as a prototype in Python. One pass over /proc/PID/task/TID/stat took 120 ms of CPU time for 2,357 threads, and the estimate is updated ten times a second.
+In a PID namespace, as in a container, /proc listed none of the other processes while /proc/stat still counted them. There, no interface attributes the system time at all.

@@ -9,3 +9,5 @@ holder of the seeder key can pose as any number of processes, so no count of con
 
 **Test.** `RevocationTest.KnownIssuePoolIsCurrentWithoutTheRevocationsOfAStoppedServer` and
 `RevocationSubmitterTest.KnownIssueDishonestSeederConfirmsAlone`.
+
+A truncated text file of 0.3.0 is the third such case. Without its checkpoint, an incomplete last line has the bytes of an interrupted write, as `WarnsThatAnInterruptedWrite` shows. Refusing it would stop every server that had crashed in a write.

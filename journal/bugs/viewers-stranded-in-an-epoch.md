@@ -31,7 +31,9 @@ Simulated, seeds 1 to 300 of `bench/search_scenarios.py --ranges split`. Other f
 - In the traced `recovery` cases, the higher side had failed with the only copies of its last segments, or viewers changed between two encoders and
   waited for a keyframe. Four scenarios report a skip 2 to 3.2 s late.
 - A viewer with a token can still force a new epoch in a split, every 2 s. Its claim cannot be told from that of a viewer which
-  has lost the higher side.
+  has lost the higher side. As the strongest form of any limit on that claim, publishers were made to ignore it. `SplitTest` then had 4 violations of `recovery` in
+  `SegmentsOfAStoppedEpochArePublishedAgain` and 8 skips in `SiteThatIsCutOffWithItsFeedCostsNothing`, and the false reports still forced further epochs. They carry a genuine commit of the higher epoch,
+  which a publisher must exceed once it hears no more of it. The change was reverted.
 
 **Tests.** `SplitTest`, `SeederTest.ForwardsTheIngestRecordOfAnAuthenticReminderOnly`, `ProgressTest.PassesAStoppedEpochAtOnce`,
 `InterruptedStandbyTest`, `SavedEpochTest`, `EpochFileTest`.

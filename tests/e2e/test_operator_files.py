@@ -91,6 +91,21 @@ def test_output_option_refuses_a_similar_file(deployment, arguments, content):
     assert (deployment.directory / "file").read_text() == content
 
 
+def test_events_option_refuses_a_real_report_and_the_settings_of_a_page(deployment):
+    address = allocate_address()
+    report_path, settings_path = deployment.directory / "report.json", deployment.directory / "braidcast.json"
+    run_braidcast(*SIM, "--scale", "0.01", "--duration-s", "2", "--report", report_path)
+    settings_path.write_text(
+        run_braidcast("page-config", "--key", deployment.seeder_key_path, "--seeders", address, check=True).stdout)
+    seed = ["seed", "--key", deployment.seeder_key_path, "--publisher", address, "--upload-cap-mbps", "100",
+            "--listen", allocate_address()]
+    for arguments, path in (SIM, report_path), (seed, settings_path):
+        content = path.read_text()
+        result = run_braidcast(*arguments, "--events", path, cwd=deployment.directory)
+        assert result.returncode == 2 and "holds other data" in result.stderr
+        assert path.read_text() == content
+
+
 def test_events_cannot_share_standard_output_with_media(deployment):
     result = run_braidcast(*WATCH, "--events", "/dev/stdout", cwd=deployment.directory)
     assert (result.returncode, result.stdout) == (2, "") and "expected two files" in result.stderr
