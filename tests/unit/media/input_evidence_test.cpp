@@ -525,6 +525,10 @@ TEST_F(OtherMediaTest, RestartAfterALowFrameRateIsPlayedWhole) {
   encode_until(8s);
   add_copy(second_run, 0s, 9s);
   EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == join_datagrams(datagrams));
+  ScriptedSource source;
+  for (const TimedDatagram& datagram : datagrams) source.add_message(datagram.time, datagram.sender, datagram.bytes);
+  source.read_runs();
+  EXPECT_LE(source.max_hold_duration, 3100ms);  // Later media misses its deadline.
 }
 
 TEST_F(OtherMediaTest, RestartKeepsTheTimestampsBeforeThePublisherJoined) {

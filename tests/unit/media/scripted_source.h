@@ -33,12 +33,16 @@ class ScriptedSource : public NetworkSource {
     now_ = TimePoint{start_time};
     for (TimePoint end_time = now_ + 2s; now_ < end_time;) {
       if (!messages_.empty()) end_time = now_ + 2s;
-      for (PacketRun& run : read_data(100ms).runs) runs.push_back(std::move(run));
+      for (PacketRun& run : read_data(100ms).runs) {
+        max_hold_duration = std::max(max_hold_duration, now_ - run.ingest_time);
+        runs.push_back(std::move(run));
+      }
     }
     return runs;
   }
 
   std::string log;
+  Duration max_hold_duration{};
 
  private:
   std::optional<SenderMessage> receive_message(Duration timeout) override {
