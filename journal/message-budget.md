@@ -1,7 +1,6 @@
 # The message budget
 
-**This design is not in the product.** Commit 071b21ef has its code, tests and documentation, and the next commit reverts it, because [four fault tests fail with it](#why-it-was-reverted).
-`KnownIssueTest.LongRoundTripMultipliesMessages` shows the open bug. The sections up to [the second version](#the-second-version) describe the first one.
+The product has [the third version](#the-third-version). The sections up to [the second version](#the-second-version) describe the first one. Commit 071b21ef has the second, which [was reverted](#why-it-was-reverted).
 
 ## Problem
 
@@ -134,3 +133,42 @@ These tests fail with the second version. None was traced, and the run omitted `
 
 The first two links are below twice the stream's rate, so turning the savings off there may fix them; that was not run. The commit's own expected failure for a single round no longer fails.
 The changing links, the measured traces, `low_delay_worst_link` and the real processes were run only with the first version.
+
+## The third version
+
+Each saving of the second version was switched off in turn. All figures are simulated, and skips exclude `not_started`.
+
+| change | its own gain |
+| --- | --- |
+| **The rule "one batch for each round" is deleted.** Repairs wait as they do on any link. | At 900 ms, 10% loss and 14 Mbit/s: 9 skips of 2,317 became 5, and 4 of 1,070 became 1. Without a budget they were 4 and 2. Requests stay at 14 a second, because the price already limits them. |
+| The round trip alone turns the savings on only if the link has twice the stream's rate. | At 6.3 Mbit/s, 250 ms and a delay of 2 s, with seeder kills: 7 skips of 1,081 became 0 of 1,082. Both `PacedLinkTest` cases pass. |
+| **The next segment is requested without waiting for a packet of the present one**, if the round trip is over three quarters of a segment. See [the bug](bugs/round-trip-above-a-segment.md). | At 1.3 s without loss: 21 skips of 556 became 0. With 10% loss, no viewer had started, and now 7 of 483 segments are skipped. |
+| A segment is interleaved only at a pacing rate of twice the stream's. | `low_delay_worst_link` had skipped 1 of 4,320. A new viewer had reserved 900 ms of its link for its first segment at the initial rate, and the repairs waited behind that. |
+| A copy of a repair is not requested if its period on the link is after the deadline. | The same trace had such copies. Alone, this did not save that segment, and its gain was not measured. |
+| The rate at short round trips is 12 times the reference instead of 6. | `SpareCpuTest/TwoRestarts` on seeds 1 to 6 skips 0, 0, 0, 1, 1, 0, exactly as without a budget. With 6 it skipped 1, 0, 0, 0, 1, 0. That is no gain in skips: the budget no longer acts in that fault, and the scenario is marginal either way. |
+
+| what failed | result |
+| --- | --- |
+| Two senders, or one, for each interleaved segment, so that fewer requests need copies | 14 skips of 3,500 became 7 and 10 at 14 Mbit/s. With seeder kills, 4 became 10 and 47, with `recovery` violations. |
+| Whole bursts instead of half parts when only one or two rounds are left | A fifth fewer bursts, but 21 skips of 718 instead of 12 at 1.1 s and 10% loss. |
+| Fewer copies of a last round's packets, for a risk of 1e-5 for the batch instead of 5e-8 for each packet | Overhead 78% instead of 90% at 1.3 s and 10% loss, and bursts within twice the reference. But the worst link at a delay of 2 s skipped 7 segments in eight runs of 50 viewers for 100 s, instead of 0. Copies share their requests, so they are not independent. |
+| The guess that the empty bucket caused the skips on a clean link of 1.3 s | Five times the rate removed most of them, but it only paid for the repairs of a late request. |
+
+Without the budget and with the third version, with the first three changes; 24 viewers for 100 s, seed 4:
+
+| link | requests a second | skips | segments |
+| --- | --- | --- | --- |
+| 900 ms, 2% loss | 86, 11.0 | 2, 3 | 2,317 |
+| 900 ms, 10% loss | 133, 14.2 | 2, 3 | 2,317 |
+| The same at 14 Mbit/s | 144, 14.2 | 4, 5 | 2,317 |
+| 900 ms, 0 to 10% loss, seeder kills | 99, 13.8 | 2, 3 | 2,317 |
+| 900 ms, 8% loss in runs of four | 352, 50 | 13, 10 | 2,317 |
+| 900 ms, segments of 250 ms | 141, 10.9 | 0, 0 | 9,270 |
+| 300 ms, 10% loss, a delay of 2 s | 114, 31 | 0, 0 | 2,332 |
+| 450 ms, 10% loss, a delay of 2 s | 170, 32 | 0, 0 | 2,301 |
+
+All but one of the skips in the first four rows are in a run's first 15 s.
+
+**What stands in the way.** A link of 6.5 Mbit/s at 900 ms skips more: 39 of 1,068 against 34, and 109 of 1,351 against 57. It sends 57 requests a second instead of 100, against 29 at 100 ms. With five times the budget it still
+skipped 96, so the cause is not only the limit. With a single round, the overhead is 50 to 90%, because every pending packet is requested again. Above 1 s, those copies
+raise the bursts to about 2.1 times the reference.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fetch/message_budget.h"
 #include "fetch/network_state.h"
 #include "fetch/subscription.h"
 
@@ -20,6 +21,8 @@ struct FetchState : NetworkState {
   void record_outcome(const Download& download);
 
   Subscription subscription;
+  bool has_automatic_delay = false;  // The live delay follows the round trip.
+  MessageBudget message_budget;      // A seeder never charges it.
 };
 
 }  // namespace braidcast

@@ -224,7 +224,7 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
     request.timing = RequestTiming{.origin_time_us = estimates_.predict_request_arrival_us(now)};
   jobs_.fill_request(now, transit_time, request);
   if (endpoint_.is_reliable()) request_copy_count_ = 0;
-  const int copy_count = state.has_exact_timing ? 1 : std::max(request_copy_count_, 1);
+  const int copy_count = state.has_exact_timing ? 1 : get_request_copy_count();
   for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
     connection_->send_request(now, request, output);
     request.report.played_count = request.report.skipped_count = 0;

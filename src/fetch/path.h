@@ -172,6 +172,8 @@ class Path {
   void send_message(TimePoint now, const ClientState& state, const Handshaker& handshaker, NodeOutput& output);
 
   [[nodiscard]] bool has_announcements() const { return has_announcements_; }
+  // How many times send_message sends the next request, unless it has exact timing.
+  [[nodiscard]] int get_request_copy_count() const { return is_reliable() ? 1 : std::max(request_copy_count_, 1); }
   void schedule_request() { request_copy_count_ = std::max(request_copy_count_, 1); }
 
  private:

@@ -344,6 +344,9 @@ void ViewerFetcher::send_requests(TimePoint now) {
                                    .has_exact_timing = has_exact_timing,
                                    .report = make_client_report(*path, state_.senders, counts),
                                    .known_segment = edge_verifier_.get_known_segment()};
+    // The polls of a silent sender have their own intervals. An outage must leave the budget for the recovery.
+    if (path->is_open() && !path->is_suspected())
+      state_.message_budget.charge_messages(has_exact_timing ? 1 : path->get_request_copy_count());
     send_message(now, *path, client_state);
   }
   for (const auto& path : state_.paths) schedule_timeout(compute_send_time(*path));

@@ -48,6 +48,7 @@ class ViewerFetcher final : public Fetcher {
   [[nodiscard]] const IngestRecord& get_newest_ingest_record() const { return edge_verifier_.get_newest_record(); }
 
   void set_latest_start_time(TimePoint time) { state_.subscription.latest_start_time = time; }
+  void mark_automatic_delay() { state_.has_automatic_delay = true; }
   void hold_sustained_rate() { state_.subscription.profile.hold_sustained_rate(); }
   // Counts a segment for the next report to a sender.
   void report_segment(bool is_played);
@@ -90,7 +91,7 @@ class ViewerFetcher final : public Fetcher {
   OutageDetector outage_detector_;
   ViewerJobMonitor job_monitor_{state_, state_.link};
   double phase_;
-  RequestScheduler scheduler_{state_, get_job_table(), phase_};
+  RequestScheduler scheduler_{state_, get_job_table(), state_.message_budget, phase_};
   ReliableJobMonitor reliable_monitor_{state_, state_.delivery, state_.window};
   ReliableScheduler reliable_scheduler_{state_, get_job_table(), phase_};
   StartMonitor start_monitor_;

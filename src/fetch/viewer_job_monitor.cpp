@@ -6,6 +6,8 @@
 #include "fetch/outage_detector.h"
 #include "fetch/pool_delay.h"
 #include "fetch/request_repetition.h"
+#include "fetch/schedule/message_limit.h"
+#include "fetch/schedule/repair_policy.h"
 
 namespace braidcast {
 namespace {
@@ -72,9 +74,14 @@ TimePoint ViewerJobMonitor::compute_min_timeout(const Path& path, const PendingJ
   }
   // If its first request was lost, the repetition is answered sooner than another sender could, which would duplicate
   // it.
-  if (!job.is_acknowledged && job.received == 0 && job.repeat_time > job.send_time &&
-      state.compute_round_count(job.repeat_time, job.deadline) >= kRepeatedJobRoundCount) {
-    timeout = std::max(timeout, job.repeat_time + get_expected_rtt(path) + path.get_estimates().get_timeout_margin());
+  if (!job.is_acknowledged && job.received == 0 && job.repeat_time > job.send_time) {
+    const Duration margin = path.get_estimates().get_timeout_margin();
+    const TimePoint answer_time = job.repeat_time + get_expected_rtt(path) + margin;
+    const bool costs_round = state.compute_round_count(answer_time + kTimerMargin, job.deadline) <
+                             state.compute_round_count(expected_time + margin, job.deadline);
+    if (state.compute_round_count(job.repeat_time, job.deadline) >= kRepeatedJobRoundCount ||
+        (!costs_round && needs_fewer_messages(state)))
+      timeout = std::max(timeout, answer_time);
   }
   const auto is_much_faster = [&](const Path* other) {
     return other->get_backlog() + kMaxBacklogDifference < path.get_backlog();
@@ -140,8 +147,12 @@ void ViewerJobMonitor::record_silent_job(TimePoint now, Path& path, const Pendin
   if (job.is_acknowledged || !get_state().policy.fast_failover) return JobMonitor::record_silent_job(now, path, job);
   // A request is far likelier to be lost than all packets of a burst, and a poll shows which it was. Near the deadline,
   // the request was sent often enough, and there is no time for the poll.
-  const bool is_conclusive = get_state().compute_round_count(job.send_time, job.deadline) <= kConclusiveRoundCount &&
-                             std::pow(link_.get_loss(), std::popcount(job.packets) + 1) < kConclusiveProbability;
+  const int request_count =
+      path.has_connection() ? static_cast<int>(path.get_connection()->get_next_sequence() - job.request_sequence) : 1;
+  const bool is_conclusive =
+      (!needs_fewer_messages(get_state()) || std::pow(link_.get_loss(), request_count) < kConclusiveProbability) &&
+      get_state().compute_round_count(job.send_time, job.deadline) <= kConclusiveRoundCount &&
+      std::pow(link_.get_loss(), std::popcount(job.packets) + 1) < kConclusiveProbability;
   return is_conclusive ? path.get_liveness().mark_suspected() : path.get_liveness().record_lost_request(job);
 }
 

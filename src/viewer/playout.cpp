@@ -26,6 +26,14 @@ constexpr Duration kMinEpochLead = 500ms;
 // CPU time do not provide that, and the segments after the preroll would miss their deadlines.
 bool can_fetch_preroll(const FetchState& state) { return state.pool_delay == 0ms; }
 
+// Whether `segment` is requested, and the next one's request cannot wait for its first packet. Each request would then
+// follow the previous one by a round trip, so the viewer would fall further behind with every segment.
+bool is_first_packet_too_late(TimePoint now, const FetchState& state, SegmentNumber segment) {
+  const Download* download = find_download(state.subscription.downloads, segment);
+  return download != nullptr && download->first_request_time <= now &&
+         state.shortest_rtt > state.subscription.profile.get_segment_duration() * 3 / 4;
+}
+
 // Whether the first of `entries` is the number that a publisher leaves out at a gap of its input. Had the number before
 // the open segment been published, every seeder would announce its commit.
 bool is_unused_number(std::span<const TimelineEntry> entries, const SegmentDescriptor& newest) {
@@ -155,6 +163,7 @@ void Playout::record_completion(TimePoint now, SegmentNumber segment) {
 void Playout::update_live_delay(TimePoint now) {
   if (const std::optional<Duration> live_delay = delay_controller_->update_delay(now, fetcher_.get_state())) {
     schedule_.set_live_delay(now, *live_delay);
+    fetcher_.mark_automatic_delay();
     output_.emit_event(LiveDelayEvent{*live_delay});
   }
 }
@@ -244,7 +253,9 @@ void Playout::update_downloads(TimePoint now) {
       continue;
     }
     // A standing request for the next segment would compete with one that has yet to start.
-    if (entry.learn_time == kNever && entry.segment > received_segment_ + 1) continue;
+    if (entry.learn_time == kNever && entry.segment > received_segment_ + 1 &&
+        !is_first_packet_too_late(now, fetcher_.get_state(), entry.segment - 1))
+      continue;
     part_reuse_.revoke_wrong_parts(now, entry);
     const bool is_new = !fetcher_.has_segment(entry.segment);
     fetcher_.schedule_segment(now, entry.segment, deadline, entry.local_ingest_time);

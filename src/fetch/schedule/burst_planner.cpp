@@ -101,12 +101,14 @@ int BurstPlanner::request_burst(TimePoint now, const Path& path, const BurstRequ
   const TimePoint start_time = arrival_time - rtt;
   const Duration train_interval = is_train() ? std::min(lane_interval, kMaxTrainInterval) : 0us;
   const bool may_arrive_late = burst.is_urgent && rate > state_.subscription.profile.get_rate() * 2;
+  const bool waits_for_period = start_time > std::max(now, burst.release_time) + kMaxBurstDuration;
   int packet_count = 0;
   for (const BurstRequest::Piece& piece : burst.pieces) {
     const TimePoint send_time = start_time + train_interval * packet_count;
     if (send_time > std::min(piece.download->deadline, now + RequestBudget::kHorizon)) continue;
     // The sender would drop the job, and its period on the link would stay unused.
-    if (!may_arrive_late && send_time + rtt - kArrivalTimeError > piece.download->deadline) continue;
+    if ((!may_arrive_late || waits_for_period) && send_time + rtt - kArrivalTimeError > piece.download->deadline)
+      continue;
     const PacketMask packets = select_lowest_packets(piece.packets, path.get_available_count(send_time));
     if (packets == 0) break;
     jobs_.add_job(now, path,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fetch/schedule/message_limit.h"
 #include "fetch/schedule/repair_policy.h"
 
 namespace braidcast {
@@ -30,6 +31,7 @@ void add_waiting_jobs(TimePoint now, const Download& download, const RateAllocat
 
 TimePoint request_commits(TimePoint now, const FetchState& state, const RateAllocation& senders, JobTable& jobs) {
   TimePoint next_time = kNever;
+  const bool saves_messages = needs_fewer_messages(state);
   for (const Download& download : state.subscription.downloads) {
     if (download.has_commit() || download.is_abandoned || now >= download.deadline) continue;
     // No repetition could get the commit sooner than an announcement.
@@ -40,23 +42,31 @@ TimePoint request_commits(TimePoint now, const FetchState& state, const RateAllo
     const TimePoint expected_time =
         std::min(download.ingest_time + state.subscription.profile.get_segment_duration() + state.round_duration,
                  download.get_end_known_time());
-    const TimePoint urgent_time = download.deadline - state.round_duration * kCommitRoundCount;
+    const TimePoint final_time = download.deadline - state.rtt - kTimerMargin;
+    const TimePoint urgent_time =
+        saves_messages ? final_time : download.deadline - state.round_duration * kCommitRoundCount;
     const auto add_grace_period = [&](TimePoint time) { return std::clamp(urgent_time, time, time + kGracePeriod); };
     TimePoint request_time =
         add_grace_period(std::max(expected_time, download.commit_request_time + state.round_duration));
     // A later commit shows that this one exists.
     if (download.get_segment() + 1 < state.subscription.newest_segment)
       request_time = std::min(request_time, download.commit_request_time + 2 * state.round_duration);
+    // Few Statuses may follow the commit in time, so the last round does not pass unused.
+    if (saves_messages && download.commit_request_count == 0 && download.get_known_part_count() > 0)
+      request_time = std::min(request_time, final_time);
     if (now >= request_time) {
       const int round_count = state.compute_round_count(now, download.deadline);
       const int copy_count = std::min<int>(compute_repair_copy_count(state.link.get_loss(), round_count - 1, true),
                                            kMaxCopyCountPerSender * std::ssize(senders));
+      const RequestSpread spread = spread_requests(state, round_count, copy_count, static_cast<int>(senders.size()));
       request_time = add_grace_period(now + state.round_duration);
       for (int index = 0; index < copy_count; ++index) {
-        const Path& path = *senders[(download.commit_request_count) % senders.size()].path;
+        const int sender_index = download.commit_request_count % spread.sender_count;
+        const Path& path = *senders[sender_index].path;
         // The job waits at the sender until the next request has arrived there.
         jobs.add_commit_job(now, path, download.get_segment(), request_time + path.get_rtt(),
-                            compute_request_copy_count(state, std::max(round_count, kCommitRoundCount)));
+                            std::min(compute_request_copy_count(state, std::max(round_count, kCommitRoundCount)),
+                                     spread.get_request_copy_count(sender_index)));
       }
     }
     next_time = std::min(next_time, request_time);

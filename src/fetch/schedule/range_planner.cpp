@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "fetch/schedule/message_limit.h"
 #include "fetch/schedule/repair_policy.h"
 
 namespace braidcast {
@@ -21,6 +22,13 @@ constexpr Duration kMaxPartWait = 180ms;     // For one more part, so that a bur
 constexpr int kBacklogRangeBurstCount = 3;   // The shortest range while the senders have a CPU backlog.
 // With more loss, most turns carry repairs, so a standing job would save no request.
 constexpr double kMaxStandingJobLoss = 0.002;
+constexpr double kStandingRequestRatio = 0.75;  // Requests per range, with standing jobs and their keep-alives.
+// An interleaved segment has ranges of half a part, which is at most twice the bursts. A smaller segment has no range
+// for each sender, and a larger one has them without interleaving.
+constexpr int kInterleavedRangeSize = kPacketsPerPart / 2;
+constexpr int kMinInterleavedCount = 2 * kPacketsPerPart;
+constexpr int kMaxInterleavedCount = 10 * kPacketsPerPart;
+constexpr Duration kInterleavedCycleDuration = 300ms;  // By then each sender's first range shows a lost request.
 // Of a buffering link's time, beyond the round trip. What is queued cannot be recalled if the link fades further.
 constexpr Duration kLinkWindow = 100ms;
 
@@ -36,19 +44,40 @@ bool is_link_window_full(TimePoint now, const FetchState& state) {
          state.link.get_queue().has_expired_backlog(now);
 }
 
+// Whether all of `segment` is requested at once, in short ranges. All senders then share each part as in an urgent
+// cycle, so that a failure shows early, but each of them gets one request. At the low pacing rate of a new viewer, the
+// segment would take all periods of the link, and its repairs would wait behind it.
+bool needs_interleaving(const FetchState& state, const SegmentForecast& segment) {
+  return needs_fewer_messages(state) && !segment.is_stalled && !segment.download->has_end() &&
+         state.compute_round_count(segment.end_time, segment.download->deadline) <= kScarceRoundCount &&
+         segment.likely_count > kMinInterleavedCount && segment.likely_count < kMaxInterleavedCount &&
+         compute_link_headroom(state) >= 2 && state.link.get_pacing_rate() >= compute_wire_rate(state) * 2 &&
+         !state.link.is_buffering() && state.pool_delay == 0ms && has_ample_spare_capacity(state);
+}
+
+bool allows_standing_jobs(const FetchState& state, const SenderRate& sender, double headroom, int range_size) {
+  return headroom >= 2 && range_size < sender.max_range_size && state.link.get_loss() < kMaxStandingJobLoss &&
+         !state.link.has_shallow_queue();
+}
+
 }  // namespace
 
 TimePoint RangePlanner::request_ranges(const SchedulingPass& pass) {
   const Duration lead = kLead + bursts_.get_timing_margin();
+  const SegmentForecast* interleaved_segment = nullptr;
   for (RangeStart start = find_range_start(pass); start.segment != nullptr; start = find_range_start(pass)) {
     const TimePoint release_time = start.segment->predict_part_time(start.part_index) + compute_lag(*start.segment);
     const TimePoint send_time = bursts_.find_send_time(std::max(pass.now, release_time));
-    if (send_time > pass.now + lead) return send_time - lead;
+    // The ranges of an interleaved segment share one request to each sender.
+    const bool is_joined = start.segment == interleaved_segment;
+    if (send_time > pass.now + lead && !is_joined) return send_time - lead;
     if (is_link_window_full(pass.now, state_)) return pass.now + kRetryInterval;
-    const Turn turn = rotation_.select_turn(state_, pass.senders, send_time);
+    const Turn turn = rotation_.select_turn(state_, pass.senders, is_joined ? pass.now : send_time);
     if (turn.sender == nullptr) return kNever;
-    if (turn.start_time > pass.now + lead) return turn.start_time - lead;
+    if (turn.start_time > std::max(pass.now + lead, is_joined ? send_time : kDistantPast))
+      return turn.start_time - lead;
     if (!request_range(pass, turn)) return pass.now + kRetryInterval;
+    if (needs_interleaving(state_, *start.segment)) interleaved_segment = start.segment;
   }
   return kNever;
 }
@@ -82,13 +111,7 @@ Duration RangePlanner::compute_lag(const SegmentForecast& segment) const {
   return std::clamp<Duration>(slack, -kLead - size_lead, lag);
 }
 
-bool RangePlanner::request_range(const SchedulingPass& pass, const Turn& turn) {
-  const Path& path = *turn.sender->path;
-  const double headroom = compute_link_headroom(state_);
-  // On a narrow link, a long range would also delay the last repairs of an earlier segment.
-  const SegmentForecast& first =
-      headroom < kScarceLinkHeadroom ? pass.segments.front() : *find_range_start(pass).segment;
-  const bool is_urgent = state_.compute_round_count(turn.start_time, first.download->deadline) <= kScarceRoundCount;
+int RangePlanner::compute_range_size(const SenderRate& sender, double headroom, bool is_urgent) const {
   const Duration cycle_duration =
       is_urgent ? kUrgentCycleDuration
                 : scale_duration(kMaxCycleDuration, std::clamp(headroom - 1, kMinCycleFraction, 1.0));
@@ -96,15 +119,45 @@ bool RangePlanner::request_range(const SchedulingPass& pass, const Turn& turn) {
   int min_size = headroom < kScarceLinkHeadroom ? bursts_.get_max_packet_count() : BurstSizer::kMinBurstSize;
   // A request for each burst would take half of the CPU time that drains the backlog.
   if (has_cpu_backlog(state_)) min_size = kBacklogRangeBurstCount * kMaxBurstPacketCount;
-  const int range_size = std::clamp(static_cast<int>(turn.sender->share_rate * cycle_duration / kMaxIpPacketSize),
-                                    std::min(min_size, turn.sender->max_range_size), turn.sender->max_range_size);
-  const bool has_standing_jobs = cycle_duration == kMaxCycleDuration && range_size < turn.sender->max_range_size &&
-                                 state_.link.get_loss() < kMaxStandingJobLoss && !state_.link.has_shallow_queue();
+  return std::clamp(static_cast<int>(sender.share_rate * cycle_duration / kMaxIpPacketSize),
+                    std::min(min_size, sender.max_range_size), sender.max_range_size);
+}
+
+double RangePlanner::compute_reference_range_rate(const RateAllocation& senders) const {
+  const double headroom = compute_link_headroom(state_);
+  const int round_count = count_reference_rounds(state_);
+  double range_rate = 0;
+  for (const SenderRate& sender : senders) {
+    const int range_size = compute_range_size(sender, headroom, round_count <= kScarceRoundCount);
+    const double request_count = allows_standing_jobs(state_, sender, headroom, range_size) ? kStandingRequestRatio : 1;
+    range_rate += request_count / to_seconds(kMaxIpPacketSize * range_size / sender.share_rate);
+  }
+  range_rate = std::max(range_rate, 1 / to_seconds(state_.subscription.profile.get_segment_duration()));
+  return range_rate * (headroom < kScarceLinkHeadroom ? compute_request_copy_count(state_, kScarceRoundCount) : 1);
+}
+
+bool RangePlanner::request_range(const SchedulingPass& pass, const Turn& turn) {
+  const Path& path = *turn.sender->path;
+  const double headroom = compute_link_headroom(state_);
+  // On a narrow link, a long range would also delay the last repairs of an earlier segment.
+  const SegmentForecast& first =
+      headroom < kScarceLinkHeadroom ? pass.segments.front() : *find_range_start(pass).segment;
+  const bool is_urgent = state_.compute_round_count(turn.start_time, first.download->deadline) <= kScarceRoundCount &&
+                         !needs_fewer_messages(state_);
+  const bool is_interleaved = needs_interleaving(state_, first);
+  int range_size = compute_range_size(*turn.sender, headroom, is_urgent);
+  if (is_interleaved) range_size = std::min(range_size, kInterleavedRangeSize);
+  const bool has_standing_jobs =
+      !is_urgent && !is_interleaved && allows_standing_jobs(state_, *turn.sender, headroom, range_size);
   int likely_count = 0;
   bool has_jobs = false;
   for (RangeStart start = find_range_start(pass); start.segment != nullptr; start = find_range_start(pass)) {
     BurstRequest burst{.max_packet_count = std::min(bursts_.get_max_packet_count(), range_size * 5 / 4)};
-    add_waiting_repairs(pass, path, burst);
+    if (is_interleaved) {
+      burst.max_packet_count = std::min(burst.max_packet_count, range_size);
+    } else {
+      add_waiting_repairs(pass, path, burst);
+    }
     const int unlikely_count = add_next_packets(pass.now, start, burst);
     // A range is a whole number of bursts. Packets that are unlikely to exist are not worth a request of their own.
     const int added_count = burst.packet_count - (range_size >= kMaxBurstPacketCount ? unlikely_count * 7 / 8 : 0);
@@ -113,7 +166,9 @@ bool RangePlanner::request_range(const SchedulingPass& pass, const Turn& turn) {
     if (has_jobs && (bursts_.is_schedule_full(pass.now, /*is_urgent=*/false) || is_link_window_full(pass.now, state_)))
       break;
 
-    const int round_count = state_.compute_round_count(burst.release_time, burst.pieces.front().download->deadline);
+    const int round_count = state_.compute_round_count(
+        is_interleaved ? std::min(burst.release_time, pass.now + kInterleavedCycleDuration) : burst.release_time,
+        burst.pieces.front().download->deadline);
     // The request of a job that waits in a stall is a poll, which is repeated until it is answered.
     const bool is_waiting = state_.subscription.is_idle(pass.now) && start.segment->is_stalled &&
                             start.part_index >= start.segment->available_part_count;
@@ -147,7 +202,11 @@ int RangePlanner::add_next_packets(TimePoint now, const RangeStart& start, Burst
   burst.release_time = now + kMinSendDelay;
   for (int index = start.part_index; index < segment.get_part_count(); ++index) {
     const TimePoint release_time = segment.predict_part_time(index) + lag;
-    if (index > start.part_index && release_time > burst.release_time + (lag < 0ms ? 0ms : kMaxPartWait)) break;
+    const TimePoint deadline = segment.download->deadline;
+    const bool may_wait = lag >= 0ms || (needs_fewer_messages(state_) &&
+                                         state_.compute_round_count(release_time + kMaxPartWait / 2, deadline) ==
+                                             state_.compute_round_count(burst.release_time, deadline));
+    if (index > start.part_index && release_time > burst.release_time + (may_wait ? kMaxPartWait : 0ms)) break;
     const PacketMask packets = burst.add_packets(
         *segment.download, index, index == start.part_index ? start.packets : segment.get_missing_packets(index));
     if (packets == 0) break;

@@ -22,6 +22,8 @@ class RangePlanner {
 
   // Returns when the next range is due.
   TimePoint request_ranges(const SchedulingPass& pass);
+  // The requests per second for ranges on a link with the reference round trip, without their copies.
+  [[nodiscard]] double compute_reference_range_rate(const RateAllocation& senders) const;
 
  private:
   // The first missing packets in deadline order, apart from the few that a RepairBatch holds.
@@ -34,6 +36,7 @@ class RangePlanner {
   [[nodiscard]] RangeStart find_range_start(const SchedulingPass& pass) const;
   // How long after their parts reach the senders the packets of `segment` leave. Below 0 if no time may be lost.
   [[nodiscard]] Duration compute_lag(const SegmentForecast& segment) const;
+  [[nodiscard]] int compute_range_size(const SenderRate& sender, double headroom, bool is_urgent) const;
   // Returns whether it created a job.
   bool request_range(const SchedulingPass& pass, const Turn& turn);
   void add_waiting_repairs(const SchedulingPass& pass, const Path& path, BurstRequest& burst) const;

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <climits>
 #include <cmath>
 #include <span>
 
+#include "fetch/schedule/message_limit.h"
 #include "fetch/switch_backlog.h"
 
 namespace braidcast {
@@ -27,6 +29,11 @@ constexpr double kSaturatedBatchFraction = 0.3;
 constexpr Duration kMaxBatchDuration = 80ms;
 constexpr Duration kMaxLastBatchDuration = 280ms;
 constexpr Duration kMaxWaitDuration = 400ms;
+// Each round that follows a lost request divides the probability of a skip by 100.
+constexpr double kRoundFailureProbability = 0.01;
+// A range has so many packets that its repair needs further rounds, and they get few copies.
+constexpr double kRangeRepairRoundCount = 2;
+constexpr int kMaxSpreadSenderCount = 3;  // Under a scarce budget. Each sender costs a message in the other direction.
 constexpr Duration kLinkWaitDuration = 70ms;  // In a shallow queue, a repair waits for a free period.
 // With less time left, a stall of the pool may take all further rounds, so a repair that has failed gets copies.
 constexpr Duration kStallReserve = 2100ms;
@@ -80,7 +87,32 @@ int compute_cpu_copy_limit(const FetchState& state, int round_count, bool is_req
   return round_count == 2 ? kCpuBacklogCopyCount : 1;
 }
 
+// How many messages the budget affords for a request whose loss leaves `spare_round_count` rounds.
+int count_affordable_messages(const FetchState& state, double spare_round_count) {
+  if (!needs_fewer_messages(state)) return INT_MAX;
+  const double skip_probability = std::pow(kRoundFailureProbability, spare_round_count);
+  // Even a clean path may fail, because its sender may die.
+  const double loss = std::clamp(state.link.get_loss(), 0.01, kMaxRandomLoss);
+  const double run_loss = has_loss_runs(state) ? std::min(state.link.get_run_loss(), 0.9) : loss;
+  const double excess = std::log(skip_probability * loss / state.message_budget.get_acceptable_risk());
+  return 1 + static_cast<int>(std::ceil(std::max(excess, 0.0) / -std::log(run_loss)));
+}
+
 }  // namespace
+
+bool has_loss_runs(const FetchState& state) { return state.link.get_run_loss() > state.link.get_loss(); }
+
+RequestSpread spread_requests(const FetchState& state, int round_count, int copy_count, int sender_count) {
+  const int request_copy_count = compute_request_copy_count(state, round_count);
+  // In a last round, the loss of one request also takes copies that the other senders' do not make up for.
+  const double spare_round_count = round_count <= 1 ? -0.5 : std::min(round_count - 1, kScarceRoundCount);
+  const int message_count = count_affordable_messages(state, spare_round_count);
+  // The packets that the first sender has lost go to a further one.
+  if (message_count >= std::min(copy_count + 1, sender_count) * request_copy_count)
+    return {sender_count, sender_count * request_copy_count};
+  sender_count = std::min({copy_count, message_count, sender_count, kMaxSpreadSenderCount});
+  return {sender_count, std::min(message_count, sender_count * request_copy_count)};
+}
 
 bool has_cpu_backlog(const FetchState& state) {
   return (state.pool_delay > 0ms && state.is_pool_saturated()) || state.host.is_saturated();
@@ -120,9 +152,11 @@ int compute_request_copy_count(const FetchState& state, int round_count) {
 }
 
 int compute_range_request_copy_count(const FetchState& state, int round_count, bool is_link_scarce) {
-  const int copy_count =
-      compute_request_copy_count(state, is_link_scarce ? std::min(round_count, kScarceRoundCount) : round_count);
-  return round_count <= kScarceRoundCount && copy_count > 1 ? copy_count + 2 : copy_count;
+  const int effective_count = is_link_scarce ? std::min(round_count, kScarceRoundCount) : round_count;
+  const int copy_count = compute_request_copy_count(state, effective_count);
+  const double spare_round_count = std::min(effective_count - 1, kScarceRoundCount) - kRangeRepairRoundCount;
+  return std::min(round_count <= kScarceRoundCount && copy_count > 1 ? copy_count + 2 : copy_count,
+                  count_affordable_messages(state, std::max(spare_round_count, 0.0)));
 }
 
 PacketMask filter_repairs(const FetchState& state, const PartDownload& part, PacketMask packets, const Path& path) {
@@ -203,7 +237,7 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
   // A short live delay outlasts no stall anyway.
   const bool is_old = now - download.ingest_time > state.subscription.profile.get_segment_duration() * 7 / 4;
   if (has_failed_repair && is_old && batch.round_count >= kScarceRoundCount &&
-      download.deadline - now < kStallReserve && has_spare_capacity) {
+      download.deadline - now < kStallReserve && has_spare_capacity && !needs_fewer_messages(state)) {
     batch.min_repeated_copy_count = download.deadline - now < kStallReserve * 3 / 4 ? 3 : 2;
     batch.due_time = now;
   }

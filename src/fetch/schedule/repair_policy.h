@@ -28,6 +28,22 @@ inline constexpr Duration kTimerMargin = 35ms;
 // The same for a range, which no other sender is asked for.
 [[nodiscard]] int compute_range_request_copy_count(const FetchState& state, int round_count, bool is_link_scarce);
 
+// Whether a lost packet makes the loss of the next one likelier.
+[[nodiscard]] bool has_loss_runs(const FetchState& state);
+
+// The messages that request the copies of a repair.
+struct RequestSpread {
+  int sender_count = 1;  // The first ones of the allocation.
+  int message_count = 1;
+
+  [[nodiscard]] int get_request_copy_count(int sender_index) const {
+    return (message_count + sender_count - 1 - sender_index % sender_count) / sender_count;
+  }
+};
+
+// Spreads `copy_count` copies of a repair over up to `sender_count` senders, in as many messages as the budget affords.
+[[nodiscard]] RequestSpread spread_requests(const FetchState& state, int round_count, int copy_count, int sender_count);
+
 // The packets of one segment that are to be requested again.
 struct RepairBatch {
   absl::InlinedVector<PacketMask, 16> packets;  // By part index.

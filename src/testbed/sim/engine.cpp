@@ -103,6 +103,7 @@ TrafficTotals Engine::sum_traffic_totals() const {
     sum.watch_duration += totals.watch_duration;
     sum.request_count += totals.request_count;
     sum.hello_count += totals.hello_count;
+    sum.seeder_message_count += totals.seeder_message_count;
     sum.received_packet_count += totals.received_packet_count;
     sum.duplicate_packet_count += totals.duplicate_packet_count;
     sum.media_burst_count += totals.media_burst_count;

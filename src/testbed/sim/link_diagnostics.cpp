@@ -116,6 +116,7 @@ void LinkDiagnostics::add_to_report(Report& report) const {
   ratios["duplicate_packet_ratio"].add_terms(totals.duplicate_packet_count, totals.received_packet_count);
   ratios["requests_per_viewer_s"].add_terms(totals.request_count, to_seconds(totals.watch_duration));
   ratios["hellos_per_viewer_s"].add_terms(totals.hello_count, to_seconds(totals.watch_duration));
+  ratios["seeder_messages_per_viewer_s"].add_terms(totals.seeder_message_count, to_seconds(totals.watch_duration));
   ratios["mean_burst_packets"].add_terms(totals.media_packet_count, totals.media_burst_count);
   ratios["media_packet_count"].add_terms(totals.media_packet_count);
   if (measures_process_) {

@@ -55,7 +55,9 @@ void SeederHost::record_sent(const Burst& burst) {
   const Network::Route* route = context.network.find_route(find_simulated_node(burst.destination));
   const int peer_group = route != nullptr ? route->peer_group : kServerPeerGroup;
   recorder_->record_sent(get_true_time(), burst, peer_group);
-  if (peer_group == kServerPeerGroup || burst.selections.empty()) return;
+  if (peer_group == kServerPeerGroup) return;
+  ++context.totals.seeder_message_count;
+  if (burst.selections.empty()) return;
   ++context.totals.media_burst_count;
   for (const PacketSelection& selection : burst.selections) {
     context.totals.media_packet_count += std::popcount(selection.packets);

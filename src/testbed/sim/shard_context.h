@@ -25,6 +25,7 @@ struct TrafficTotals {
   Duration watch_duration{};
   std::uint64_t request_count = 0;
   std::uint64_t hello_count = 0;
+  std::uint64_t seeder_message_count = 0;  // To viewers: bursts, and messages without media.
   std::uint64_t received_packet_count = 0;
   std::uint64_t duplicate_packet_count = 0;
   std::uint64_t media_burst_count = 0;

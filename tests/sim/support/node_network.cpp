@@ -102,6 +102,9 @@ void NodeNetwork::ingest_chunk(Host& host) {
 void NodeNetwork::Host::send_burst(const Burst& burst) {
   const int destination_port = burst.destination.port;
   if (network.blocked_links_.contains(std::minmax(port, destination_port))) return;
+  ++observations.sent_message_count;
+  if (const auto destination = network.hosts_.find(destination_port); destination != network.hosts_.end())
+    ++destination->second.observations.received_message_count;
   const auto send_payload = [&](ByteView payload) {
     TimePoint arrival_time = network.now_ + kStepDuration;
     if (burst.destination.is_reliable()) {

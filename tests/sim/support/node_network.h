@@ -22,6 +22,8 @@ class NodeNetwork {
     int congestion_count = 0;  // Of those skips.
     Duration skipped_duration{};
     int published_count = 0;
+    int sent_message_count = 0;  // A burst counts once.
+    int received_message_count = 0;
     std::string log;
     std::vector<StreamListEvent> stream_lists;
     std::vector<std::string> renewal_errors;  // One for each TokenRenewalEvent.
