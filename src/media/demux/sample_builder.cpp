@@ -19,13 +19,10 @@ constexpr int kHevcFirstKeyframeType = 16;
 constexpr int kHevcLastKeyframeType = 21;
 constexpr int kHevcVpsType = 32;
 constexpr int kHevcSpsType = 33;
-constexpr int kHevcPpsType = 34;
 constexpr int kHevcDelimiterType = 35;
 constexpr int kHevcFillerType = 38;
 constexpr int kHevcPrefixSeiType = 39;
 constexpr int kH264FillerType = 12;
-constexpr std::size_t kMaxParameterSetSize = 4096;
-constexpr std::uint32_t kMaxParameterSetId = 255;
 // Chromium seeks and frees its buffer only at an IDR picture or at this message: a recovery point with a
 // recovery_frame_cnt of 0 (ITU-T H.264, Section D.1.8).
 constexpr ByteArray<5> kRecoveryPoint{H264NAL_TYPE_SEI, H264SEI_RECOVERY_POINT, 1, 0xC4, 0x80};
@@ -52,45 +49,43 @@ NalRole SampleBuilder::classify_unit(ByteView unit) const {
 }
 
 std::optional<H264Sequence> SampleBuilder::parse_h264_sequence(ByteView unit) const {
-  if (is_hevc_ || is_av1_ || get_type(unit) != H264NAL_TYPE_SPS || unit.size() > kMaxParameterSetSize)
+  if (unit.empty() || get_type(unit) != H264NAL_TYPE_SPS || unit.size() > ParameterSets::kMaxUnitSize)
     return std::nullopt;
   NalBits bits(unit.subspan(1));
   return read_h264_sequence(bits);
 }
 
-std::optional<H264Sequence> SampleBuilder::get_h264_sequence() const {
-  return sequence_set_.empty() ? std::nullopt : parse_h264_sequence(sequence_set_);
+bool SampleBuilder::is_field(ByteView slice, const ParameterSets& parameter_sets) const {
+  if (is_hevc_ || is_av1_) return false;
+  const std::optional<H264Sequence> sequence = parse_h264_sequence(parameter_sets.find_sequence_set(slice));
+  return sequence && read_h264_slice_start(slice, *sequence).is_field;
 }
 
 std::optional<Frame> SampleBuilder::build_frame(const std::vector<ByteView>& units) {
   if (is_av1_) return accept_av1_frame(build_av1_frame(units));
   for (const ByteView unit : units) {
-    if (is_parameter_set(unit)) store_parameter_set(unit);
+    parameter_sets_.remove_outdated_sets(unit);
+    parameter_sets_.store_unit(unit);
   }
   const ByteView slice =
       *std::ranges::find(units, NalRole::kFirstSlice, [this](ByteView unit) { return classify_unit(unit); });
   Frame frame{.is_keyframe = is_keyframe(units, slice)};
-  if (frame.is_keyframe) requires_keyframe_ = !update_format();
+  if (frame.is_keyframe) requires_keyframe_ = !update_format(slice);
   if (requires_keyframe_) return std::nullopt;
 
   std::vector<ByteView> output;
-  if (frame.is_keyframe) output = list_parameter_sets();
+  if (frame.is_keyframe) output = parameter_sets_.list_active_sets(slice);
   if (frame.is_keyframe && !is_hevc_ && get_type(slice) != H264NAL_TYPE_IDR) output.emplace_back(kRecoveryPoint);
   for (const ByteView unit : units) {
     const int type = get_type(unit);
     const bool is_padding = is_hevc_ ? type == kHevcDelimiterType || type == kHevcFillerType
                                      : type == H264NAL_TYPE_AUD || type == kH264FillerType;
-    if (!is_padding && !(frame.is_keyframe && is_parameter_set(unit))) output.push_back(unit);
+    if (!is_padding && !(frame.is_keyframe && parameter_sets_.is_parameter_set(unit))) output.push_back(unit);
   }
   frame.data = join_units(output);
   frame.format = format_;
   if (!is_hevc_) add_entry_data(frame, output, slice);
   return frame;
-}
-
-bool SampleBuilder::is_parameter_set(ByteView unit) const {
-  const int type = get_type(unit);
-  return is_hevc_ ? type >= kHevcVpsType && type <= kHevcPpsType : type == H264NAL_TYPE_SPS || type == H264NAL_TYPE_PPS;
 }
 
 // Looks at each message of an SEI unit (ITU-T H.264, Section 7.3.2.3.1).
@@ -120,33 +115,12 @@ bool SampleBuilder::is_keyframe(const std::vector<ByteView>& units, ByteView sli
   });
 }
 
-// One sequence parameter set is active at a time. Picture parameter sets depend on it, and are sent again after it.
-void SampleBuilder::store_parameter_set(ByteView unit) {
-  if (unit.size() > kMaxParameterSetSize) return;
-  const int type = get_type(unit);
-  const int picture_type = is_hevc_ ? kHevcPpsType : H264NAL_TYPE_PPS;
-  if (type == picture_type - 1 && !std::ranges::equal(unit, sequence_set_)) {
-    sequence_set_.assign(unit.begin(), unit.end());
-    std::erase_if(parameter_sets_, [&](const auto& entry) { return entry.first.first == picture_type; });
-  }
-  NalBits bits(unit);
-  bits.read_bits(is_hevc_ ? 16 : 8);
-  const std::uint32_t id = type == picture_type ? bits.read_code() : 0;
-  if (id <= kMaxParameterSetId) parameter_sets_[{type, id}].assign(unit.begin(), unit.end());
-}
-
-std::vector<ByteView> SampleBuilder::list_parameter_sets() const {
-  std::vector<ByteView> units;
-  units.reserve(parameter_sets_.size());
-  for (const auto& [key, unit] : parameter_sets_) units.emplace_back(unit);
-  return units;
-}
-
 // A decoder follows other changes, such as those of the bitrate, through the parameter sets in the samples.
-bool SampleBuilder::update_format() {
-  const std::vector<ByteView> units = list_parameter_sets();
-  if (sequence_set_.empty() || get_type(units.back()) == (is_hevc_ ? kHevcSpsType : H264NAL_TYPE_SPS)) return false;
-  TrackFormat format = is_hevc_ ? make_hevc_format(sequence_set_, units) : make_h264_format(sequence_set_, units);
+bool SampleBuilder::update_format(ByteView slice) {
+  const std::vector<ByteView> units = parameter_sets_.list_active_sets(slice);
+  if (units.empty() || get_type(units.back()) == (is_hevc_ ? kHevcSpsType : H264NAL_TYPE_SPS)) return false;
+  const ByteView sequence_set = parameter_sets_.find_sequence_set(slice);
+  TrackFormat format = is_hevc_ ? make_hevc_format(sequence_set, units) : make_h264_format(sequence_set, units);
   if (format.codec.empty()) return false;
   const auto get_key = [](const TrackFormat& each) {
     return std::tie(each.codec, each.width, each.height, each.pixel_aspect_ratio);
@@ -168,9 +142,10 @@ void SampleBuilder::add_entry_data(Frame& frame, const std::vector<ByteView>& un
   if (frame.is_keyframe) marking_filter_.reset();
   if (frame.is_keyframe && get_type(slice) != H264NAL_TYPE_IDR) {
     marking_filter_.emplace();
-    const H264Sequence sequence = get_h264_sequence().value();
+    const ByteView sequence_set = parameter_sets_.find_sequence_set(slice);
+    const H264Sequence sequence = parse_h264_sequence(sequence_set).value();
     for (std::vector<Bytes>& picture : make_h264_lead_in(sequence, read_h264_slice_start(slice, sequence))) {
-      if (frame.lead_in.empty()) picture.insert(picture.begin(), sequence_set_);
+      if (frame.lead_in.empty()) picture.emplace(picture.begin(), sequence_set.begin(), sequence_set.end());
       frame.lead_in.push_back(join_units(picture));
     }
   }

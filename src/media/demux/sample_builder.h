@@ -1,14 +1,14 @@
 #pragma once
 
-#include <map>
 #include <string_view>
 
 #include "media/demux/frame.h"
 #include "media/demux/h264_marking_filter.h"
+#include "media/demux/parameter_sets.h"
 
 namespace braidcast {
 
-// Converts the access units of H.264, HEVC or AV1 to MP4 samples. Each keyframe gets all parameter sets.
+// Converts the access units of H.264, HEVC or AV1 to MP4 samples. Each keyframe gets its active parameter sets.
 class SampleBuilder {
  public:
   // `codec_name` is as in ElementaryStream.
@@ -16,9 +16,8 @@ class SampleBuilder {
 
   // All functions take NAL units that are not empty and have no start code.
   [[nodiscard]] NalRole classify_unit(ByteView unit) const;
-  // Returns nothing for another kind of unit.
-  [[nodiscard]] std::optional<H264Sequence> parse_h264_sequence(ByteView unit) const;
-  [[nodiscard]] std::optional<H264Sequence> get_h264_sequence() const;
+  [[nodiscard]] bool is_field(ByteView slice, const ParameterSets& parameter_sets) const;
+  [[nodiscard]] const ParameterSets& get_parameter_sets() const { return parameter_sets_; }
 
   // Returns a frame without times, or nothing while a keyframe is required. `units` include a first slice.
   std::optional<Frame> build_frame(const std::vector<ByteView>& units);
@@ -26,21 +25,19 @@ class SampleBuilder {
 
  private:
   [[nodiscard]] int get_type(ByteView unit) const { return is_hevc_ ? unit[0] >> 1 & 0x3F : unit[0] & 0x1F; }
-  [[nodiscard]] bool is_parameter_set(ByteView unit) const;
+  // Returns nothing for another kind of unit.
+  [[nodiscard]] std::optional<H264Sequence> parse_h264_sequence(ByteView unit) const;
   [[nodiscard]] bool is_recovery_point(ByteView unit) const;
   [[nodiscard]] bool is_keyframe(const std::vector<ByteView>& units, ByteView slice) const;
-  void store_parameter_set(ByteView unit);
-  [[nodiscard]] std::vector<ByteView> list_parameter_sets() const;
   // Returns whether the parameter sets are valid.
-  bool update_format();
+  bool update_format(ByteView slice);
   std::optional<Frame> accept_av1_frame(Frame frame);
   void add_entry_data(Frame& frame, const std::vector<ByteView>& units, ByteView slice);
 
   bool is_hevc_;
   bool is_av1_;
   bool requires_keyframe_ = true;
-  Bytes sequence_set_;                                             // The latest.
-  std::map<std::pair<int, std::uint32_t>, Bytes> parameter_sets_;  // By type and ID.
+  ParameterSets parameter_sets_{is_hevc_};
   std::shared_ptr<const TrackFormat> format_;
   std::optional<H264MarkingFilter> marking_filter_;  // Since a keyframe that is not an IDR picture.
 };

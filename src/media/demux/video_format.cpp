@@ -46,21 +46,7 @@ void write_units(BitWriter& box, std::uint32_t count_bit_count, const std::vecto
   }
 }
 
-// ITU-T H.265, Section 7.3.3.
-void skip_profile_tier_level(NalBits& reader, std::uint32_t sub_layer_count) {
-  constexpr std::uint32_t kProfileBitCount = 88;
-  constexpr std::uint32_t kLevelBitCount = 8;
-  reader.read_bits(kProfileBitCount + kLevelBitCount);
-  if (sub_layer_count == 1) return;
-  std::uint32_t bit_count = 0;
-  for (int index = 0; index < 8; ++index) {  // The flags of absent sub-layers are reserved zeros.
-    if (reader.read_flag()) bit_count += kProfileBitCount;
-    if (reader.read_flag()) bit_count += kLevelBitCount;
-  }
-  reader.read_bits(bit_count);
-}
-
-// Section 7.3.4.
+// ITU-T H.265, Section 7.3.4.
 void skip_scaling_lists(NalBits& reader) {
   for (int size_id = 0; size_id < 4; ++size_id) {
     const std::uint32_t coefficient_count = (size_id == 0 ? 16 : 64) + (size_id > 1 ? 1 : 0);
@@ -122,6 +108,20 @@ std::string format_hevc_codec(const ByteArray<12>& profile) {
 }
 
 }  // namespace
+
+// ITU-T H.265, Section 7.3.3.
+void skip_profile_tier_level(NalBits& reader, std::uint32_t sub_layer_count) {
+  constexpr std::uint32_t kProfileBitCount = 88;
+  constexpr std::uint32_t kLevelBitCount = 8;
+  reader.read_bits(kProfileBitCount + kLevelBitCount);
+  if (sub_layer_count == 1) return;
+  std::uint32_t bit_count = 0;
+  for (int index = 0; index < 8; ++index) {  // The flags of absent sub-layers are reserved zeros.
+    if (reader.read_flag()) bit_count += kProfileBitCount;
+    if (reader.read_flag()) bit_count += kLevelBitCount;
+  }
+  reader.read_bits(bit_count);
+}
 
 // ITU-T H.264, Section 7.3.2.1.1, and ISO/IEC 14496-15, Section 5.3.3.1.
 TrackFormat make_h264_format(ByteView sequence_set, const std::vector<ByteView>& parameter_sets) {

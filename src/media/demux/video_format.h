@@ -1,6 +1,7 @@
 #pragma once
 
 #include "media/demux/frame.h"
+#include "media/ts/h264_bits.h"
 
 namespace braidcast {
 
@@ -8,5 +9,8 @@ namespace braidcast {
 // The result's `codec` is empty if that is invalid.
 TrackFormat make_h264_format(ByteView sequence_set, const std::vector<ByteView>& parameter_sets);
 TrackFormat make_hevc_format(ByteView sequence_set, const std::vector<ByteView>& parameter_sets);
+
+// For an HEVC parameter set.
+void skip_profile_tier_level(NalBits& reader, std::uint32_t sub_layer_count);
 
 }  // namespace braidcast

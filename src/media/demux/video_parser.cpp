@@ -4,8 +4,6 @@
 #include <cstring>
 #include <utility>
 
-#include "media/demux/h264_entry.h"
-
 namespace braidcast {
 namespace {
 
@@ -41,7 +39,7 @@ std::vector<Frame> VideoParser::flush_frames() {
 std::vector<VideoParser::AccessUnit> VideoParser::split_access_units() const {
   const ByteView bytes = buffer_.get_bytes();
   std::vector<AccessUnit> units(1);
-  std::optional<H264Sequence> sequence = builder_.get_h264_sequence();
+  ParameterSets parameter_sets = builder_.get_parameter_sets();
   for (std::size_t offset = find_start_code(bytes, 0), end = 0; offset < bytes.size(); offset = end) {
     end = find_start_code(bytes, offset + kStartCodeSize);
     ByteView nal_unit = bytes.first(end).subspan(offset + kStartCodeSize);
@@ -52,9 +50,9 @@ std::vector<VideoParser::AccessUnit> VideoParser::split_access_units() const {
       units.push_back({offset});
     AccessUnit& unit = units.back();
     unit.nal_units.push_back(nal_unit);
-    if (const std::optional<H264Sequence> next = builder_.parse_h264_sequence(nal_unit)) sequence = next;
+    parameter_sets.store_unit(nal_unit);
     if (role != NalRole::kFirstSlice) continue;
-    unit.awaits_second_field = !unit.slice_offset && sequence && read_h264_slice_start(nal_unit, *sequence).is_field;
+    unit.awaits_second_field = !unit.slice_offset && builder_.is_field(nal_unit, parameter_sets);
     if (!unit.slice_offset) unit.slice_offset = offset + kStartCodeSize;
   }
   return units;

@@ -2,6 +2,7 @@
 #include "media/demux/demuxer.h"
 
 #include <bitstream/mpeg/aac.h>
+#include <bitstream/mpeg/psi/psi.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -9,6 +10,7 @@
 #include <regex>
 
 #include "media/demux/bit_stream.h"
+#include "media/sources/rtmp/avc_converter.h"
 #include "player_segments.h"
 #include "stream_builder.h"
 #include "test_files.h"
@@ -332,6 +334,39 @@ TEST(DemuxerTest, FormatChangesWithTheSizeAndLevelButNotWithTheBitrate) {
     ASSERT_THAT(frames, SizeIs(4));
     EXPECT_EQ(*frames.front().format != *frames.back().format, is_change) << options;
   }
+}
+
+// Returns the samples of a clip whose SPS and PPS have the ID `id`.
+std::vector<Frame> encode_with_set_id(int id, int width) {
+  return demux_stream(run_ffmpeg(fmt::format("{} -frames 2 -s {}x72 -c:v libx264 -x264-params sps-id={} -f mpegts",
+                                             kPicture, width, id)))
+      .video;
+}
+
+TEST(DemuxerTest, KeyframeGetsTheSpsThatItsSliceActivatesAndNotTheLatest) {
+  const std::vector<Frame> active = encode_with_set_id(1, 128);
+  std::vector<ByteView> units;
+  const auto append_units = [&](ByteView sample, std::size_t count) {
+    for (; count > 0 && !sample.empty(); --count, sample = sample.subspan(4 + units.back().size()))
+      units.push_back(sample.subspan(4, BitReader(sample).read_bits(32)));
+  };
+  const std::vector<Frame> unused = encode_with_set_id(31, 160);
+  append_units(active[0].data, SIZE_MAX);
+  append_units(unused[0].data, 2);
+  std::rotate(units.begin() + 2, units.end() - 2, units.end());
+  const std::optional<Frame> frame = SampleBuilder("H.264").build_frame(units);
+  ASSERT_TRUE(frame);
+  EXPECT_EQ(frame->data, active[0].data);
+  EXPECT_EQ(*frame->format, *active[0].format);
+}
+
+// A page of 0.4.0 takes the last SPS before a keyframe for the active one.
+TEST(AvcConverterTest, KeyframeHasOnlyTheActiveParameterSets) {
+  AvcConverter converter;
+  converter.convert_frame(encode_with_set_id(31, 160)[0].data, true, false);
+  const Bytes keyframe = encode_with_set_id(0, 128)[0].data;
+  EXPECT_EQ(converter.convert_frame(keyframe, true, false).value().data,
+            AvcConverter().convert_frame(keyframe, true, false).value().data);
 }
 
 TEST(DemuxerTest, ListsEachAudioTrackWithItsLanguageAndWhetherItHasPackets) {

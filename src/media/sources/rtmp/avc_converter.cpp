@@ -12,8 +12,7 @@ namespace {
 
 constexpr ByteArray<4> kStartCode{0, 0, 0, 1};
 constexpr ByteArray<2> kDefaultDelimiter{H264NAL_TYPE_AUD, 0xF0};  // It permits all slice types.
-// Both are far above what encoders send, and bound the memory of a connection.
-constexpr std::size_t kMaxParameterSetSize = 4096;
+// It is far above what encoders send, and bounds the memory of a connection.
 constexpr std::size_t kMaxLeadingSize = 1 << 20;
 
 std::uint8_t get_unit_type(ByteView unit) { return h264nalst_get_type(unit[0]); }
@@ -50,7 +49,7 @@ void append_unit(Bytes& output, ByteView unit) {
 void AvcConverter::read_sequence_header(ByteView header) {
   // It is then a frame with a damaged packet type, and the parameter sets still apply.
   if (header[0] == 0 && !has_start_code(header)) throw MalformedInputError("its configurationVersion is 0");
-  if (!std::ranges::equal(header, sequence_header_)) parameter_sets_.clear();
+  if (!std::ranges::equal(header, sequence_header_)) parameter_sets_ = ParameterSets(false);
   sequence_header_.assign(header.begin(), header.end());
   std::vector<ByteView> units;
   if (has_start_code(header)) {
@@ -92,7 +91,7 @@ std::optional<AvcConverter::AccessUnit> AvcConverter::convert_frame(ByteView fra
     append_unit(result.data, delimiter.empty() ? ByteView(kDefaultDelimiter) : delimiter);
     const std::map<std::uint32_t, Bytes> picture_sets = std::exchange(new_picture_sets_, {});
     if (std::exchange(has_new_sps_, false) || result.is_entry_point) {
-      for (const auto& [key, unit] : parameter_sets_) append_unit(result.data, unit);
+      for (const ByteView unit : parameter_sets_.list_active_sets(*first_slice)) append_unit(result.data, unit);
     } else {
       for (const auto& [id, unit] : picture_sets) append_unit(result.data, unit);
     }
@@ -103,11 +102,6 @@ std::optional<AvcConverter::AccessUnit> AvcConverter::convert_frame(ByteView fra
     append_unit(result.data, unit);
   }
   return result;
-}
-
-bool AvcConverter::has_parameter_sets() const {
-  return !parameter_sets_.empty() && parameter_sets_.begin()->first.first == H264NAL_TYPE_SPS &&
-         parameter_sets_.rbegin()->first.first == H264NAL_TYPE_PPS;
 }
 
 std::vector<ByteView> AvcConverter::split_frame(ByteView frame) const {
@@ -129,17 +123,14 @@ std::vector<ByteView> AvcConverter::split_frame(ByteView frame) const {
 }
 
 bool AvcConverter::store_parameter_set(ByteView unit) {
-  const std::uint8_t type = get_unit_type(unit);
-  if (type != H264NAL_TYPE_SPS && type != H264NAL_TYPE_PPS) return false;
-  NalBits bits = read_first_bits(unit);
-  if (type == H264NAL_TYPE_SPS) bits.read_bits(24);  // The profile, its constraints and the level.
-  const std::uint32_t id = bits.read_code();
-  if (id >= (type == H264NAL_TYPE_SPS ? 32 : 256) || unit.size() > kMaxParameterSetSize)
-    throw MalformedInputError("a parameter set has the ID {} and {} bytes", id, unit.size());
-  Bytes& stored_unit = parameter_sets_[{type, id}];
-  stored_unit.assign(unit.begin(), unit.end());
-  has_new_sps_ |= type == H264NAL_TYPE_SPS;
-  if (type == H264NAL_TYPE_PPS) new_picture_sets_[id] = stored_unit;
+  if (!parameter_sets_.is_parameter_set(unit)) return false;
+  if (!parameter_sets_.store_unit(unit))
+    throw MalformedInputError("a parameter set of {} bytes is too large, or its ID is out of range", unit.size());
+  if (get_unit_type(unit) == H264NAL_TYPE_SPS) {
+    has_new_sps_ = true;
+  } else {
+    new_picture_sets_[read_first_bits(unit).read_code()].assign(unit.begin(), unit.end());
+  }
   return true;
 }
 

@@ -3,12 +3,13 @@
 #include <map>
 #include <optional>
 
+#include "media/demux/parameter_sets.h"
 #include "media/sources/rtmp/byte_reader.h"
 
 namespace braidcast {
 
 // Turns H.264 with NAL unit lengths (ISO/IEC 14496-15) into access units with start codes (ITU-T H.264, Annex B). Each
-// begins with a delimiter, and each at which a decoder can start has all parameter sets. The functions throw
+// begins with a delimiter, and each at which a decoder can start has its active parameter sets. The functions throw
 // MalformedInputError.
 class AvcConverter {
  public:
@@ -24,7 +25,7 @@ class AvcConverter {
   // container's flag, and `repeats_timestamp` tells whether the previous picture has the same decoding time.
   std::optional<AccessUnit> convert_frame(ByteView frame, bool is_keyframe, bool repeats_timestamp);
 
-  [[nodiscard]] bool has_parameter_sets() const;
+  [[nodiscard]] bool has_parameter_sets() const { return parameter_sets_.has_sps_and_pps(); }
 
  private:
   [[nodiscard]] std::vector<ByteView> split_frame(ByteView frame) const;
@@ -34,7 +35,7 @@ class AvcConverter {
 
   Bytes sequence_header_;
   std::size_t length_size_ = 4;
-  std::map<std::pair<std::uint8_t, std::uint32_t>, Bytes> parameter_sets_;  // By NAL unit type and ID.
+  ParameterSets parameter_sets_{false};
   // These describe the next access unit.
   Bytes delimiter_;
   Bytes leading_units_;  // Before its first slice, with start codes, except the delimiter and parameter sets.
