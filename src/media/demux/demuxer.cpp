@@ -57,6 +57,30 @@ std::optional<Ticks> find_start_time(const PlayerSegment& segment, std::uint16_t
   return times ? std::optional(times->decode_time) : std::nullopt;
 }
 
+// A command without a time applies where it stands in the multiplex: at the latest frame on `frame_pid` before it.
+void read_cues(const PlayerSegment& segment, std::uint16_t pid, std::uint16_t frame_pid, SpliceParser& parser,
+               std::vector<SpliceCue>& cues) {
+  std::optional<Ticks> frame_time;
+  ElementaryBuffer buffer;
+  visit_packets(*segment.media, [&](TsPacket packet) {
+    if (packet.get_pid() == frame_pid) {
+      buffer.append_packet(packet);
+      const std::optional<FrameTimes> times = buffer.take_times(buffer.get_bytes().size());
+      buffer.remove_bytes(buffer.get_bytes().size());
+      if (times && (!frame_time || subtract_timestamps(times->presentation_time, *frame_time) > 0))
+        frame_time = times->presentation_time;
+    }
+    if (packet.get_pid() != pid) return;
+    std::vector<SpliceCue> new_cues;
+    parser.read_packet(packet, new_cues);
+    for (SpliceCue& cue : new_cues) {
+      if (!cue.time) cue.time = frame_time;
+      // Encoders repeat a cue.
+      if (std::ranges::count(cues, cue.section, &SpliceCue::section) == 0) cues.push_back(std::move(cue));
+    }
+  });
+}
+
 std::vector<std::string> remove_unknown_codecs(std::vector<std::string> names) {
   std::erase_if(names, [](const std::string& name) { return name != "H.264" && name != "HEVC" && name != "AV1"; });
   return names;
@@ -77,7 +101,8 @@ DemuxedSegment Demuxer::read_segment(const PlayerSegment& segment) {
     splice_parsers_.clear();
   }
   const Program program = selector_.find_program(video_.program_number);
-  result.start_time = find_start_time(segment, video_.stream.pid);
+  std::uint16_t frame_pid = video_.stream.pid;
+  result.start_time = find_start_time(segment, frame_pid);
   for (std::size_t index = 0; index < program.streams.size(); ++index) {
     const ElementaryStream& stream = program.streams[index];
     const Bytes& pmt_entry = program.pmt_entries[index];
@@ -85,11 +110,12 @@ DemuxedSegment Demuxer::read_segment(const PlayerSegment& segment) {
       result.video_codec = stream.codec_name;
     if (stream.kind == StreamKind::kAudio) result.audio_tracks.push_back(read_audio(segment, stream, pmt_entry));
     if (stream.kind == StreamKind::kAudio && !result.start_time)
-      result.start_time = find_start_time(segment, stream.pid);
-    if (pmt_entry[0] == kSpliceStreamType) {
-      visit_track_packets(segment, stream.pid,
-                          [&](TsPacket packet) { splice_parsers_[stream.pid].read_packet(packet, result.cues); });
-    }
+      result.start_time = find_start_time(segment, frame_pid = stream.pid);
+  }
+  for (std::size_t index = 0; index < program.streams.size(); ++index) {
+    const std::uint16_t pid = program.streams[index].pid;
+    if (program.pmt_entries[index][0] == kSpliceStreamType && pid != kNullPid)
+      read_cues(segment, pid, frame_pid, splice_parsers_[pid], result.cues);
   }
   return result;
 }

@@ -410,6 +410,21 @@ TEST(DemuxerTest, ReadsASpliceInsertAndIgnoresADamagedOne) {
   EXPECT_THAT(read_cues(), IsEmpty());
 }
 
+TEST(DemuxerTest, CueWithoutATimeAppliesAtTheFrameBeforeIt) {
+  // A time_signal with time_specified_flag 0.
+  Bytes payload{0, 0xFC, 0x30, 0x12, 0, 0, 0, 0, 0, 0, 0xFF, 0xFF, 0xF0, 0x01, 0x06, 0x7F, 0, 0, 0, 0, 0, 0};
+  psi_set_crc(&payload[1]);
+  StreamBuilder builder{.audio_stream_type = PMT_STREAMTYPE_SCTE_35};
+  Bytes media = builder.build_tables();
+  for (Duration time = 0s; time < 1s; time += 200ms) {
+    append_bytes(media, builder.build_frame(time, time == 0s));
+    if (time >= 600ms) append_bytes(media, builder.build_packets(builder.audio_pid, payload));
+  }
+  const DemuxedSegment result = Demuxer({"H.264"}).read_segment(make_segment(media));
+  ASSERT_THAT(result.cues, SizeIs(1));
+  EXPECT_EQ(result.cues[0].time, result.start_time.value() + kTicksPerSecond * 6 / 10);
+}
+
 TEST(DemuxerTest, DamagedHeadersGiveOnlyFramesWithAFormat) {
   const Bytes stream = run_ffmpeg(fmt::format(
       "{} -frames 30 -s 32x32 -c:v libx264 -x264-params open-gop=1:keyint=6:b-adapt=0:scenecut=0 -f mpegts", kPicture));
