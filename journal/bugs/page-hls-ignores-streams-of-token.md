@@ -12,3 +12,9 @@ for the default stream alone may read it.
 
 An independent test (`hls_fallback_ignores_single_stream_origin`) found that this fix broke origins with `--stream`, which list nothing.
 If no prefix gives a list, the page now plays the root's playlist, provided that the CDN serves it.
+
+A link for `league` found nothing at an origin with `--streams league/a,league/b`, which answered 404 in that directory. A directory above served streams now lists them.
+`CdnOriginStreamsTest.DirectoryAboveTheServedStreamsListsThem` shows it.
+
+**Open.** A token for `*` finds no named stream. The CDN gives every token of the default stream the same root, so a list there would disclose names that the token does not cover.
+For the same reason, the origin cannot check a credential for `league/` against `league/a` if its own token covers only that.

@@ -116,14 +116,15 @@ class CdnOrigin::Server {
     return response;
   }
 
-  // `directory` is "/" or "/NAME/".
+  // `directory` is "/" or "/NAME/". A directory above served streams has no content, and lists them.
   [[nodiscard]] std::optional<std::string> find_stream_name(const std::string& directory) const {
     if (!directory.starts_with('/') || !directory.ends_with('/')) return std::nullopt;
     const std::string name = directory == "/" ? root_stream_name_ : directory.substr(1, directory.size() - 2);
     if (directory != "/" && !is_valid_stream_name(name)) return std::nullopt;
     const bool is_served =
         stream_prefixes_.empty() ? name == root_stream_name_ : has_any_stream_prefix(name, stream_prefixes_);
-    return is_served ? std::optional(name) : std::nullopt;
+    const auto is_below_name = [&](const std::string& prefix) { return prefix.starts_with(name + '/'); };
+    return is_served || std::ranges::any_of(stream_prefixes_, is_below_name) ? std::optional(name) : std::nullopt;
   }
 
   HttpResponse check_access(const HttpRequest& request) {

@@ -98,19 +98,25 @@ def test_page_renews_over_hls_before_the_expiry_and_only_to_a_valid_token(deploy
     browser.wait_for_state("Live")
 
 
-def test_page_finds_a_live_stream_of_its_token_over_hls(deployment, site, browser):
+@pytest.mark.parametrize("origin_streams, token_streams, timeout_s", [
+    ("*", "league", 60), ("league/a,league/b", "league", 60),
+    pytest.param("league", "*", 20, marks=pytest.mark.xfail(reason="the root lists no streams", strict=True,
+                                                            raises=AssertionError))],
+    ids=["wide_origin", "narrow_origin", "token_for_all_streams"])
+def test_page_finds_a_live_stream_of_its_token_over_hls(deployment, site, browser, origin_streams, token_streams,
+                                                        timeout_s):
     first_address = allocate_address()
     for address in first_address, allocate_address(), allocate_address():
         deployment.start_seeder("--peers", first_address, address=address)
     cdn = start_cdn(deployment, lambda *arguments: deployment.start_process("origin", [
-        BRAIDCAST, "watch", "--token-file", deployment.token_path, "--seeders", first_address, "--streams", "*",
-        *arguments]))
+        BRAIDCAST, "watch", "--token-file", deployment.token_path, "--seeders", first_address, "--streams",
+        origin_streams, *arguments]))
     start_streams(deployment)
     site.write_config(allocate_address(), "--hls-url", cdn.url)
     browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": DEVICE_SCRIPT})
-    browser.get(f"{site.url}#{issue_token_text(deployment, '--streams', 'league')}")
+    browser.get(f"{site.url}#{issue_token_text(deployment, '--streams', token_streams)}")
     wait_until(lambda: browser.read_video_property("videoWidth") in (WIDTHS["league/a"], WIDTHS["league/b"]),
-               "a picture of the league", 60)
+               "a picture of the league", timeout_s)
 
 
 def test_page_with_a_wide_token_plays_the_root_of_an_origin_with_a_narrow_one(deployment, site, browser):

@@ -104,6 +104,22 @@ TEST(CdnOriginStreamsTest, ServesEachStreamOnlyInItsDirectory) {
   EXPECT_EQ(fetch_path("/league/a/" + media_paths["league/a"]).status, 404);
 }
 
+TEST(CdnOriginStreamsTest, DirectoryAboveTheServedStreamsListsThem) {
+  CdnOrigin origin({"127.0.0.1", 0, {kNewSecret}, [] { return TimePoint{}; }, {}, {"league/a", "league/b"}});
+  const auto fetch_path = [&](const std::string& path) {
+    return fetch_response(origin.get_playlist_url(), {path, {{"Host", "cdn.test"}, {"X-Origin-Secret", kNewSecret}}});
+  };
+  PlayerSegment segment = make_segment({1});
+  for (; segment.position < 8s; segment.position += 1s) {
+    segment.group = advance_group(segment.group, true, false);
+    origin.write_segment(segment, {}, "league/b");
+  }
+  EXPECT_THAT(fetch_path("/league/stream.m3u8").body, testing::EndsWith("\nLive streams: league/b\n"));
+  EXPECT_EQ(fetch_path("/access?credential=00&directory=/league/").status, 401);
+  for (const char* path : {"/stream.m3u8", "/leag/stream.m3u8", "/league/c/stream.m3u8"})
+    EXPECT_EQ(fetch_path(path).status, 404) << path;
+}
+
 TEST(CdnSecretsTest, AcceptsFilesAsEditorsSaveThemAndRefusesWeakSecrets) {
   EXPECT_THAT(parse_cdn_secrets("\xEF\xBB\xBF" + kOldSecret + " \r\n\r\n\t" + kNewSecret),
               testing::ElementsAre(kOldSecret, kNewSecret));
