@@ -39,11 +39,18 @@ const STALL_TIMEOUT = 4;
 const RECOVERY_DURATION = 2;
 // Audio that is further behind the segment's end is replaced by silence, and delays nothing.
 const MAX_AUDIO_LAG = 1.5;
+// The fan is told if each segment's audio loses more than the first, for the second.
+const MIN_LATE_AUDIO_DURATION = 0.1;
+const LATE_AUDIO_NOTICE_DELAY = 2.5;
 // A stalled player that is further ahead of the live position waits for it, and would otherwise run out of media again.
 const MAX_EARLINESS = 0.3;
 // A seek at each change of the MediaSource omits less.
 const MIN_REPORTED_JUMP = 0.25;
 const MAX_PLAUSIBLE_DELAY = 120;
+// A new source's segment that begins this far before the end of the media repeats that. Dates that differ more, beyond the
+// source's live delay, are unrelated.
+const MIN_OVERLAP_MS = 250;
+const MAX_OVERLAP_MS = 20_000;
 const MAX_RECENT_SEGMENT_COUNT = 256;
 
 function readClock() {
@@ -71,7 +78,7 @@ export class LivePlayer {
   /** @type {'poster' | 'ready' | 'started'} */
   #phase = 'ready';
   #creationTime = readClock();
-  #isJoining = false; // It has started behind the live position, and has not reached that.
+  #isJoining = false; // It has started behind the live position, or the input catches up, and it has not reached that position.
   #hasUserPaused = false;
   #appliedRate = 1;
   #seekRetryCount = 0;
@@ -82,12 +89,15 @@ export class LivePlayer {
   #failure = { count: 0, position: -Infinity };
   #undecodableKeyframeCount = 0;
   #unplayableProfile = ''; // Of the latest video frames.
+  #lateAudioStart = Infinity; // The position since which each segment's audio has been late.
+  #isAudioLate = false;
   #hasNewSource = false;
   /** @type {string[]} */
   #recentKeys = [];
   /** @type {Partial<Segment>} */
   #latestSegment = {};
   isReplaying = false;
+  startsPaused = false; // pausePlayback has been called before the element has started.
 
   /**
    * `lastFrame` is a canvas that covers `video` while that has no picture. `handleCue` gets each SCTE-35 cue as it is played.
@@ -109,8 +119,10 @@ export class LivePlayer {
     // Chromium pauses a muted video in a hidden tab, and any video in a frozen one. It does not continue the latter.
     this.#listeners.addListener(video, 'pause', () => (this.#hasUserPaused ||= this.isPaused && !video.error && !(document.hidden && video.muted)));
     this.#listeners.addListener(video, 'play', () => (this.#hasUserPaused &&= video.paused));
+    this.#listeners.addListener(video, 'play', () => (this.startsPaused &&= video.paused));
     this.#listeners.addListener(document, 'resume', () => this.#hasUserPaused || !this.isPaused || (this.#phase = 'ready'));
     this.#listeners.addListener(video, 'seeking', () => this.#followSeek());
+    this.#listeners.addListener(video, 'seeked', () => this.#writer?.completeSeek());
     // A hidden tab's timers are late.
     for (const type of ['loadedmetadata', 'seeked', 'play', 'waiting']) this.#listeners.addListener(video, type, () => this.#controlPlayback());
     this.#runControlLoop();
@@ -143,7 +155,8 @@ export class LivePlayer {
   /** @returns {MediaDescription} */
   get media() {
     const { video_codec, unplayable_video, number } = this.#latestSegment;
-    return { hasSegment: number !== undefined, video_codec, unplayable_video, ...this.#audioSelector.describeAudio(this.#position) };
+    const audio = { ...this.#audioSelector.describeAudio(this.#position), is_audio_late: this.#isAudioLate && !this.isReplaying };
+    return { hasSegment: number !== undefined, video_codec, unplayable_video, ...audio };
   }
 
   // From the publisher's input to the screen. Without presentation times, it rests on the device's clock or is unknown.
@@ -171,9 +184,9 @@ export class LivePlayer {
     return this.#timeline.findProgramTimeMs(this.#shownPosition);
   }
 
-  // Up to when the player has media, in milliseconds of Unix time, if that is known.
-  get endProgramTimeMs() {
-    return this.#timeline.findProgramTimeMs(this.#timeline.end);
+  // No segment has followed the latest call of changeSource.
+  get hasNewSource() {
+    return this.#hasNewSource;
   }
 
   get audioTracks() {
@@ -202,6 +215,7 @@ export class LivePlayer {
   // Playback then continues at this position, and not live.
   pausePlayback() {
     this.isReplaying = this.#hasUserPaused = this.#phase === 'started';
+    this.startsPaused = this.#phase !== 'started';
     this.#video.pause();
   }
 
@@ -220,6 +234,15 @@ export class LivePlayer {
   }
 
   /**
+   * Whether `segment`, as the first of a new source, would repeat media of the previous one.
+   * @param {Partial<Segment>} segment
+   */
+  repeatsPreviousSource({ program_time_ms: programTimeMs, live_delay_ms: liveDelayMs = 0 }) {
+    const overlapMs = this.#timeline.findProgramTimeMs(this.#timeline.end) - programTimeMs;
+    return this.#hasNewSource && overlapMs > MIN_OVERLAP_MS && overlapMs < MAX_OVERLAP_MS + liveDelayMs;
+  }
+
+  /**
    * Call with each result of parseRecord.
    * @param {Segment} segment
    */
@@ -233,7 +256,9 @@ export class LivePlayer {
     const timeline = this.#timeline;
     const previousEnd = timeline.playableEnd;
     const followsEnd = timeline.hasEnded;
+    const previousAudioEnd = timeline.audioEnd;
     const placement = timeline.appendSegment(segment);
+    if (timeline.audioEnd > previousAudioEnd) this.#recordAudioArrival(previousAudioEnd);
     if (segment.duration_ms > 0) this.#latestSegment = segment;
     if (placement) {
       if (segment.video_frames.length > 0) this.#undecodableKeyframeCount = 0;
@@ -245,6 +270,13 @@ export class LivePlayer {
       if (followsEnd && this.#video.ended) this.#destroyWriter();
     }
     this.#controlPlayback();
+  }
+
+  /** @param {number} start Of the audio that has just arrived. The writer has written silence in place of late audio. */
+  #recordAudioArrival(start) {
+    const isLate = this.#writer?.audioTime > start + MIN_LATE_AUDIO_DURATION;
+    this.#lateAudioStart = isLate ? Math.min(this.#lateAudioStart, this.#position) : Infinity;
+    this.#isAudioLate = this.#position > this.#lateAudioStart + LATE_AUDIO_NOTICE_DELAY;
   }
 
   /** @param {Segment} segment The demultiplexer knows only which codecs the browser has. */
@@ -273,10 +305,10 @@ export class LivePlayer {
 
   /**
    * @param {Segment} segment
-   * @param {{start: number, isBreak: boolean}} placement
+   * @param {{start: number, isBreak: boolean, followsStep: boolean}} placement
    * @param {number} previousEnd
    */
-  #updateClock(segment, { start, isBreak }, previousEnd) {
+  #updateClock(segment, { start, isBreak, followsStep }, previousEnd) {
     const timeline = this.#timeline;
     if (segment.presentationTime === undefined) {
       // Playback continues where it has stalled.
@@ -290,18 +322,19 @@ export class LivePlayer {
     this.#clock.recordSegment(readClock(), {
       start,
       isBreak,
+      followsStep,
       lag: segment.video_frames.length > 0 || !segment.video_codec ? Math.min(lag, segment.live_delay_ms / 1000) : 0,
       presentationTime: segment.presentationTime / 1000,
       liveDelay: segment.live_delay_ms / 1000,
       isPreroll: segment.isPreroll,
     });
+    this.#isJoining ||= this.#clock.isCatchingUp && !this.isReplaying;
   }
 
   // Follows a seek by the browser's own controls or by the embedding page.
   #followSeek() {
-    // An element seeks by itself if its media ends before the requested position.
-    const { currentTime, duration } = this.#video;
-    if (this.#writer && Math.abs(currentTime - Math.min(this.#writer.requestedPosition, duration || Infinity)) > 0.001) {
+    const { currentTime } = this.#video;
+    if (this.#writer && !this.#writer.isOwnSeek) {
       this.#failure.count = 0;
       // A call of play() after the end seeks to the start, which nobody has asked to see again.
       const isRewind = this.#timeline.hasEnded && this.#position > this.#timeline.end - 0.1 && currentTime <= this.#timeline.start;
@@ -421,7 +454,7 @@ export class LivePlayer {
       this.#livePosition < this.#position - MAX_EARLINESS;
   }
 
-  // Returns the cues that playback has reached.
+  // Returns the cues that playback has reached, also by a seek.
   #recordProgress() {
     const previousPosition = this.#position;
     // The `seeking` event may be yet to come.
@@ -431,12 +464,13 @@ export class LivePlayer {
     const waitDuration = readClock() - this.#progressTime - (this.#position - previousPosition) / this.#video.playbackRate;
     const isAtBreak = Math.abs(this.#position - this.#timeline.breakTime) < MAX_LATENESS;
     if (waitDuration > MIN_STALL_DURATION && !this.#isWaitExpected && !isAtBreak) this.#handleStall(waitDuration);
+    // Cues before the first picture were not skipped.
+    if (this.#progressTime === -Infinity) this.#timeline.takeCues(previousPosition, previousPosition);
     this.#isWaitExpected = false;
     this.#progressTime = readClock();
     this.#stallTime = Infinity;
     if (this.#position > this.#failure.position + RECOVERY_DURATION) this.#failure.count = 0;
-    const { cues } = this.#timeline;
-    return cues.slice(findLaterIndex(cues, previousPosition), findLaterIndex(cues, this.#position));
+    return this.#timeline.takeCues(previousPosition, this.#position);
   }
 
   // At the start, and after a failure. A second failure at one position shows that the media there is damaged.
@@ -473,6 +507,7 @@ export class LivePlayer {
     }
     if (!this.#writer || !(this.isReplaying || this.#livePosition + SEEK_DURATION >= this.#position - 0.01)) return;
     this.#phase = 'started';
+    if (this.startsPaused) return this.pausePlayback();
     this.#video.play().catch(() => {}); // If the browser refuses to start by itself, the player is paused.
   }
 

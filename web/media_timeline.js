@@ -9,6 +9,10 @@ const EVICTION_DELAY = 5;
 // Timestamps that jump further without a flag are a break too.
 const MAX_BACKWARD_JUMP = 2;
 const MAX_FORWARD_JUMP = 10;
+// Timestamps that skip this much, and advance this much more than the program time, follow a step of the encoder's clock.
+const MIN_CLOCK_STEP = 0.5;
+// The most by which a frame's presentation time exceeds its decoding time.
+const MAX_REORDERING = 0.25;
 // A decoder outputs a picture once it has got this many more.
 const DECODER_FRAME_COUNT = 3;
 // Audio plays alone once it is this far beyond the video.
@@ -67,6 +71,13 @@ export class MediaTimeline {
   #lastVideoFrame = null;
   /** @type {number | undefined} */
   #offset; // From the timestamps since the latest break to the timeline.
+  // A multiplexer sends audio before or after its video, so the tracks reach a change of `#offset` in different segments.
+  /** @type {{offset: number, changeTime: number, endTime: number, trackIds: Set<number>} | null} */
+  #previousPeriod = null; // The audio of `trackIds` may still continue it, up to `endTime`. It is heard up to `changeTime`.
+  /** @type {Map<number, Frame[]>} */
+  #earlyAudioFrames = new Map(); // By the track's ID. They are far beyond the other media, and keep their timestamps.
+  /** @type {WeakSet<TimedCue>} */
+  #reachedCues = new WeakSet();
   #needsPeriod = true; // No segment with a timestamp has followed that break.
   #previousStart = 0; // Of the latest segment.
   #requiresKeyframe = true;
@@ -133,6 +144,17 @@ export class MediaTimeline {
   }
 
   /**
+   * Returns the cues that playback has crossed from `previousPosition` to `position`, and the earlier ones that no call has returned.
+   * @param {number} previousPosition
+   * @param {number} position
+   */
+  takeCues(previousPosition, position) {
+    const cues = this.cues.slice(0, findLaterIndex(this.cues, position)).filter((cue) => cue.time > previousPosition || !this.#reachedCues.has(cue));
+    for (const cue of cues) this.#reachedCues.add(cue);
+    return cues;
+  }
+
+  /**
    * Takes over the frames of `segment`, and changes their times. Returns nothing if it has no timestamp.
    * @param {Segment} segment
    */
@@ -143,8 +165,9 @@ export class MediaTimeline {
     this.hasEnded = segment.is_end;
     if (isBreak && segment.start_time === null) return undefined;
     if (isBreak) this.#startPeriod(segment);
+    const followsStep = !isBreak && this.#removeClockStep(segment);
     const videoFrames = this.#appendVideo(segment.video_frames);
-    const tracks = segment.audio_tracks.map((track) => this.#appendAudio(track));
+    const tracks = segment.audio_tracks.map((track) => this.#appendAudio(track, (segment.start_time ?? -Infinity) + this.#offset));
     const byteOffset = this.#byteCount;
     this.#byteCount += segment.size;
     if (segment.start_time === null) return undefined;
@@ -155,7 +178,7 @@ export class MediaTimeline {
     this.#segments.push({ time, byteOffset, tracks, programTimeMs });
     for (const cue of segment.cues) this.#appendCue({ ...cue, time: cue.time === null ? time : Math.max(time, cue.time + this.#offset) });
     this.#evictMedia();
-    return { start, isBreak, videoFrames };
+    return { start, isBreak, followsStep, videoFrames };
   }
 
   /** @param {number | null} startTime */
@@ -181,6 +204,7 @@ export class MediaTimeline {
     const [isSameClock, previousOffset] = [this.#continuesClock(segment), this.#offset];
     const keyframe = frames.find((frame) => frame.is_keyframe);
     const { end } = this;
+    const stepsBack = (keyframe?.time ?? startTime) + previousOffset < this.videoEnd - MAX_REORDERING;
     if (this.#lastVideoFrame) this.#lastVideoFrame.duration += end - this.videoEnd;
     // A keyframe that has not arrived may have a lead-in too.
     const minDecodeTime = keyframe && !keyframe.lead_in ? 0 : MIN_LEAD_IN_TIME;
@@ -188,9 +212,58 @@ export class MediaTimeline {
     this.#offset = this.breakTime - (keyframe?.time ?? startTime);
     this.#requiresKeyframe = true;
     this.#needsPeriod = false;
+    this.#earlyAudioFrames.clear();
+    this.#endPeriod(previousOffset, this.breakTime, this.breakTime + (stepsBack ? MAX_VIDEO_PAUSE : 0));
     const pendingCues = this.cues.splice(findLaterIndex(this.cues, end));
-    if (!isSameClock) return;
-    for (const cue of pendingCues) this.#appendCue({ ...cue, time: Math.max(this.breakTime, cue.time - previousOffset + this.#offset) });
+    if (isSameClock) this.#moveCues(pendingCues, this.#offset - previousOffset, this.breakTime);
+  }
+
+  /**
+   * @param {number | undefined} offset
+   * @param {number} changeTime
+   * @param {number} endTime
+   */
+  #endPeriod(offset, changeTime, endTime) {
+    this.#previousPeriod = offset === undefined ? null : { offset, changeTime, endTime, trackIds: new Set(this.audioFrames.keys()) };
+  }
+
+  /**
+   * @param {TimedCue[]} cues
+   * @param {number} shift
+   * @param {number} minTime
+   */
+  #moveCues(cues, shift, minTime) {
+    for (const cue of cues) this.#appendCue({ ...cue, time: Math.max(minTime, cue.time + shift) });
+  }
+
+  /**
+   * Closes a hole in all tracks before `segment` in which no time has passed, and returns whether it did. The decoder continues.
+   * @param {Segment} segment
+   */
+  #removeClockStep({ start_time: startTime, program_time_ms: programTimeMs, video_frames: frames, audio_tracks: tracks }) {
+    if (startTime === null) return false;
+    const [offset, start] = [this.#offset, startTime + this.#offset];
+    const excess = ((this.findProgramTimeMs(start) ?? NaN) - programTimeMs) / 1000;
+    // The demultiplexer has held the last frame before the hole, to learn its duration.
+    const heldFrames = frames.filter((frame) => frame.time < startTime - MAX_REORDERING);
+    const lastFrame = heldFrames[heldFrames.length - 1];
+    const frameDuration = (heldFrames[heldFrames.length - 2] ?? this.#lastVideoFrame)?.duration ?? 0;
+    const videoEnd = (lastFrame ? lastFrame.decode_time + offset : this.#lastVideoFrame?.decode_time ?? -Infinity) + frameDuration;
+    const holeStart = this.audioEnd > videoEnd + MAX_VIDEO_PAUSE ? this.audioEnd : videoEnd;
+    const hole = start - holeStart;
+    if (!(hole > MIN_CLOCK_STEP && excess > MIN_CLOCK_STEP)) return false;
+    const middle = holeStart + hole / 2;
+    const hasAudio = this.audioEnd > middle ||
+      tracks.some((track) => track.frames.some((frame) => Math.abs(frame.time + offset - middle) < frame.duration));
+    if (hasAudio || frames[heldFrames.length]?.decode_time < startTime - MIN_CLOCK_STEP) return false;
+
+    const step = excess > hole - MIN_CLOCK_STEP ? hole : excess;
+    for (const frame of heldFrames) Object.assign(frame, { time: frame.time + step, decode_time: frame.decode_time + step });
+    if (lastFrame) lastFrame.duration = frameDuration + hole - step;
+    this.#offset -= step;
+    this.#endPeriod(offset, Math.min(middle, start - step + MAX_REORDERING), middle);
+    this.#moveCues(this.cues.splice(findLaterIndex(this.cues, holeStart)), -step, holeStart);
+    return true;
   }
 
   /**
@@ -217,17 +290,41 @@ export class MediaTimeline {
   }
 
   /**
+   * Returns the position of `frame` if it belongs before the latest change of `#offset`.
+   * @param {Frame} frame
+   * @param {number} trackId
+   * @param {Frame | undefined} previous The track's last.
+   */
+  #locateInPreviousPeriod(frame, trackId, previous) {
+    const period = this.#previousPeriod;
+    if (!period?.trackIds.has(trackId)) return undefined;
+    const time = frame.time + period.offset;
+    if (time > previous?.time && time > this.#previousStart - MAX_FORWARD_JUMP && time < period.endTime) return time;
+    period.trackIds.delete(trackId);
+    return undefined;
+  }
+
+  /**
    * @param {AudioTrackSegment} track
+   * @param {number} start The position of its segment.
    * @returns {AudioTrackState}
    */
-  #appendAudio({ frames: newFrames, ...track }) {
+  #appendAudio({ frames: newFrames, ...track }, start) {
     if (!this.audioFrames.has(track.id)) this.audioFrames.set(track.id, []);
     const frames = this.audioFrames.get(track.id);
-    for (const frame of newFrames) {
+    const pendingFrames = [...this.#earlyAudioFrames.get(track.id) ?? [], ...newFrames];
+    this.#earlyAudioFrames.set(track.id, []);
+    for (const frame of pendingFrames) {
       const previous = frames[frames.length - 1];
-      frame.time += this.#offset;
-      const isInOrder = frame.time + frame.duration > this.breakTime && frame.time > (previous?.time ?? -Infinity);
-      if (!isInOrder || frame.time > this.end + MAX_FORWARD_JUMP) continue;
+      const oldTime = this.#locateInPreviousPeriod(frame, track.id, previous);
+      const time = oldTime ?? frame.time + this.#offset;
+      const isInPeriod = oldTime === undefined ? time + frame.duration > this.breakTime : time < this.#previousPeriod.changeTime;
+      if (!isInPeriod || time <= previous?.time || time > this.end + MAX_FORWARD_JUMP) continue;
+      if (previous && time > Math.max(this.end, start) + MAX_VIDEO_PAUSE) {
+        this.#earlyAudioFrames.get(track.id).push(frame);
+        continue;
+      }
+      frame.time = time;
       if (previous) previous.next = frame;
       frames.push(frame);
       this.audioEnd = Math.max(this.audioEnd, frame.time + frame.duration);

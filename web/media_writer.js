@@ -56,6 +56,7 @@ export class MediaWriter {
   #playsAfterSeek = false; // If the page is late, a drained element ends and pauses, before or during the seek.
   #removalTime = 0;
   #rewritePosition = -Infinity; // Of the latest eviction.
+  #isRequestPending = false; // The element has not completed the seek to `requestedPosition`.
   requestedPosition = NaN; // This and the next are of the latest seek.
   requestTime = NaN; // In seconds of performance.now.
   /** @type {number | undefined} */
@@ -93,6 +94,18 @@ export class MediaWriter {
 
   get isSeeking() {
     return this.#pendingPosition !== null || this.#video.seeking;
+  }
+
+  // Whether the element's `seeking` event is for this writer's request. It seeks again if its media ends before that position.
+  get isOwnSeek() {
+    const { currentTime, duration } = this.#video;
+    if (this.requestedPosition > duration) return Math.abs(currentTime - duration) <= 0.001;
+    return Number.isNaN(this.requestedPosition) || (this.#isRequestPending && Math.abs(currentTime - this.requestedPosition) <= 0.001);
+  }
+
+  // Call at the element's `seeked` event, which can be that of an earlier seek.
+  completeSeek() {
+    this.#isRequestPending &&= this.#video.seeking;
   }
 
   // The earliest position from which a playing element shows no picture again.
@@ -254,6 +267,7 @@ export class MediaWriter {
     if (this.#pendingPosition !== null && canSeek) {
       this.#video.currentTime = this.requestedPosition = this.#continuesPlayback ? this.continuationPosition : this.#pendingPosition;
       this.requestTime = performance.now() / 1000;
+      this.#isRequestPending = true;
       this.#pendingPosition = null;
       if (this.#playsAfterSeek && this.#video.paused) this.#video.play().catch(() => {});
       this.#continuesPlayback = this.#playsAfterSeek = false;

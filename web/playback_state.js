@@ -84,7 +84,8 @@ export function describePlayback(status, player) {
   const { unplayable_video: unplayableVideo, unplayable_audio: unplayableAudio, ...segment } = player.media;
   const audioProblem = segment.has_audio_failed ? `The ${segment.audio_codec} audio is damaged, or this browser cannot decode it.`
     : unplayableAudio && describeUnplayableTrack('audio', unplayableAudio);
-  const notice = audioProblem ? `No sound. ${audioProblem}` : '';
+  const latenessNotice = segment.is_audio_late ? 'Sound is missing. The stream\'s audio arrives too long after its video.' : '';
+  const notice = audioProblem ? `No sound. ${audioProblem}` : latenessNotice;
   /**
    * @param {string} label
    * @param {string} message

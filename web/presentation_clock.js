@@ -25,6 +25,7 @@ export class PresentationClock {
   #samples = [];
   #offset = Infinity; // From a position to the time at which it is live.
   delay = 0; // From the ingest until then.
+  isCatchingUp = false; // The input has recently arrived faster than real time, so the live position moves forward in steps.
   rate = 1; // At which the live position advances.
 
   /** @param {number} now */
@@ -42,14 +43,18 @@ export class PresentationClock {
     this.#samples = [];
     this.delay = 0;
     this.rate = 1;
+    this.isCatchingUp = false;
   }
 
   /**
    * `start` is the segment's position, and `lag` how much of its end cannot be played before the next one arrives.
+   * With `followsStep`, the previous segment's duration has included a step of the timestamps, which is no lag.
    * @param {number} now
-   * @param {{start: number, presentationTime: number, liveDelay: number, lag: number, isBreak: boolean, isPreroll: boolean}} segment
+   * @param {{start: number, presentationTime: number, liveDelay: number, lag: number, isBreak: boolean, isPreroll: boolean,
+   *   followsStep?: boolean}} segment
    */
-  recordSegment(now, { start, presentationTime, liveDelay, lag, isBreak, isPreroll }) {
+  recordSegment(now, { start, presentationTime, liveDelay, lag, isBreak, isPreroll, followsStep }) {
+    if (followsStep && this.#samples.length > 0) this.#samples[this.#samples.length - 1].lag = 0;
     const ingestTime = presentationTime - liveDelay;
     /** @param {number} duration */
     const listSamples = (duration) => this.#samples.filter(({ arrivalTime }) => now - arrivalTime <= duration);
@@ -58,6 +63,7 @@ export class PresentationClock {
     const age = isPreroll ? 0 : Math.min(now - ingestTime, liveDelay - MIN_RELEASE_LEAD);
     this.#samples.push({ arrivalTime: now, ingestOffset: ingestTime - start, liveDelay, age, lag });
     this.#samples = listSamples(LAG_WINDOW);
+    this.isCatchingUp = listSamples(INGEST_WINDOW).some(({ ingestOffset }) => ingestOffset > ingestTime - start + MIN_PAUSE_DURATION);
     const [oldest] = listSamples(ARRIVAL_WINDOW);
     const slope = (oldest.liveDelay - liveDelay) / (now - oldest.arrivalTime);
     this.rate = slope > DELAY_SLOPE / 2 && slope < 2 * DELAY_SLOPE ? 1 + DELAY_SLOPE * (1 - LEAD_SHARE) : 1;

@@ -53,6 +53,8 @@ export class RateController {
     this.#errors.shift();
     const direction = Math.sign(this.#adjustment);
     if (direction !== 0) {
+      // The live position can move away faster than the correction follows.
+      if (isJoining && error > MAX_GENTLE_ERROR) this.#adjustment = Math.max(this.#adjustment, error / CATCH_UP_DURATION);
       if (lateness < MAX_GENTLE_ERROR / 2) this.#adjustment = direction * RATE_ADJUSTMENT;
       if (direction * lateness < SETTLED_ERROR && direction * error < 2 * SETTLED_ERROR) this.#adjustment = this.#settledCount = 0;
     } else if (Math.abs(error) <= this.#tolerance) {

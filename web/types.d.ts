@@ -100,6 +100,7 @@ interface MediaDescription {
   unplayable_video?: string;
   unplayable_audio?: string;
   has_audio_failed?: boolean; // The browser's decoder keeps failing at `audio_codec`.
+  is_audio_late?: boolean; // It keeps arriving after its picture.
 }
 
 // This and the next two are from src/media/outputs/page_statistics.cpp.

@@ -154,6 +154,7 @@ export class BraidcastPlayer extends EventTarget {
 
   returnToLive() {
     if (this.#isDestroyed) return;
+    if (this.#livePlayer) this.#livePlayer.startsPaused = false;
     if (this.#livePlayer?.isReplaying || this.#video.paused) this.seekBehindLive(0);
     if (this.#video.paused && this.#video.readyState > 0) this.#video.play().catch(() => {});
   }
@@ -339,8 +340,7 @@ export class BraidcastPlayer extends EventTarget {
         this.#policyViolation ??= detail.message;
         return;
       case 'preroll':
-        if (!this.#fallback) this.#livePlayer?.appendSegment({ ...parseRecord(record, creationTime), isPreroll: true });
-        return;
+        return this.#appendPreroll(parseRecord(record, creationTime));
       case 'gap':
         if (this.#hasPlayed || !this.#fallback) this.#gaps.addGap(detail.min_duration_ms, detail.max_duration_ms ?? Infinity);
         return;
@@ -369,6 +369,11 @@ export class BraidcastPlayer extends EventTarget {
     if (isUnselected && liveNames.length > 0) this.#selectStream(liveNames[0]);
   }
 
+  /** @param {Segment} segment */
+  #appendPreroll(segment) {
+    if (!this.#fallback && this.#livePlayer?.repeatsPreviousSource(segment) === false) this.#livePlayer.appendSegment({ ...segment, isPreroll: true });
+  }
+
   /**
    * @param {Segment} segment
    * @param {number} requiredSegmentCount Of those just before it, for decoding.
@@ -378,7 +383,9 @@ export class BraidcastPlayer extends EventTarget {
     const isLate = performance.now() > segment.presentationTime + MAX_LATENESS_MS;
     this.#sourceSelector.recordPlay(performance.now(), requiredSegmentCount === 0 && !isLate, this.#fallback?.motionState);
     this.#attachSource();
-    if (this.#fallback) {
+    // A viewer that takes over continues at its first keyframe after the media so far.
+    const player = this.#livePlayer;
+    if (this.#fallback || player.repeatsPreviousSource(segment) || (player.hasNewSource && requiredSegmentCount > 0)) {
       if (this.#hasPlayed) this.#gaps.addDroppedSegment(segment);
       return;
     }

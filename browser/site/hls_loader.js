@@ -8,9 +8,6 @@ const RESPONSE_TIMEOUT_MS = 5000;
 const DOWNLOAD_TIMEOUT_MS = 30_000;
 // In seconds behind the end of the playlist. An encoder's catch-up can add more.
 const MAX_LAG = 12;
-// A media segment that begins this far before the end of the player's media repeats that. Dates that differ more are unrelated.
-const MIN_OVERLAP_MS = 250;
-const MAX_OVERLAP_MS = 20_000;
 
 export class HlsLoader {
   #player;
@@ -74,13 +71,8 @@ export class HlsLoader {
       if (!isAdvancing) return undefined;
       this.#previous = null;
     }
-    return isAdvancing ? segments.slice(startIndex).find((segment) => !this.#repeatsOtherSource(segment)) : undefined;
-  }
-
-  /** @param {PlaylistSegment} segment */
-  #repeatsOtherSource({ programTimeMs }) {
-    const overlapMs = this.#player.endProgramTimeMs - programTimeMs;
-    return this.#segmentCount === 0 && overlapMs > MIN_OVERLAP_MS && overlapMs < MAX_OVERLAP_MS;
+    if (!isAdvancing) return undefined;
+    return segments.slice(startIndex).find(({ programTimeMs }) => !this.#player.repeatsPreviousSource({ program_time_ms: programTimeMs }));
   }
 
   /** @param {PlaylistSegment} segment */

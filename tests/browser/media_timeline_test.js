@@ -3,28 +3,9 @@ import { test } from 'node:test';
 import { AudioSelector } from '../../web/audio_selector.js';
 import { MediaTimeline } from '../../web/media_timeline.js';
 import { AudioReader, SILENCE_FORMAT, VideoReader } from '../../web/sample_readers.js';
+import { makeSegment } from './media_segments.js';
 
 globalThis.window = { MediaSource: { isTypeSupported: (type) => !type.includes('ac-3') } };
-
-const VIDEO_FORMAT = { codec: 'avc1.42E01E', width: 16 };
-const AUDIO_DURATION = 0.02;
-
-/** One second from `time`. `tracks` has the codec of each audio track, or null for one without packets. */
-function makeSegment(time, { tracks = ['mp4a.40.2'], audioLag = 0, frameSize = 1, ...fields } = {}) {
-  const makeFrames = (count, duration, start, makeFields) => Array.from({ length: count }, (_, index) => (
-    { time: start + index * duration, decode_time: start + index * duration, duration, ...makeFields(index) }));
-  return {
-    start_time: time,
-    size: 25 * frameSize,
-    video_frames_before_break: [],
-    video_frames: makeFrames(25, 0.04, time, (index) => ({ format: VIDEO_FORMAT, is_keyframe: index === 0, data: { length: frameSize } })),
-    audio_tracks: tracks.map((codec, id) => ({
-      id, codec, language: ['eng', 'spa'][id], is_active: codec !== null, frames: makeFrames(codec ? 50 : 0, AUDIO_DURATION, time - audioLag, () => ({ format: { codec }, data: id })),
-    })),
-    cues: [],
-    ...fields,
-  };
-}
 
 function makeTimeline(segments) {
   const timeline = new MediaTimeline();
@@ -165,4 +146,55 @@ test('a pending cue outlasts a skip, and not a restart of the encoder', () => {
   assert.deepEqual(listCueTimes(120, 20), [1, 11]);
   assert.deepEqual(listCueTimes(1, 3), []);
   assert.deepEqual(listCueTimes(120, 3), [11]);
+});
+
+/** Returns the segments of a continuous feed, whose timestamps step by `step` at 4 s. Its audio is muxed `audioLag` late. */
+function makeSteppedSegments(step, audioLag, fields) {
+  return Array.from({ length: 12 }, (_, index) => {
+    const segment = makeSegment(100 + index, { audioLag, program_time_ms: 1000 * index, ...index === 4 && fields });
+    for (const frame of [...segment.video_frames, ...segment.audio_tracks[0].frames].filter(({ time }) => time > 104 - 1e-6)) {
+      Object.assign(frame, { time: frame.time + step, decode_time: frame.decode_time + step });
+    }
+    return { ...segment, start_time: segment.video_frames[0].time };
+  });
+}
+
+function measureSilence(timeline) {
+  const samples = new AudioReader(timeline, new AudioSelector(timeline), 0).readSamples(Infinity, 0);
+  return samples.filter(({ format }) => format === SILENCE_FORMAT).reduce((sum, { duration }) => sum + duration, 0);
+}
+
+test('audio of the previous clip that follows a break plays before it, and does not displace the next clip', () => {
+  for (const step of [-0.8, -4, -8, -30, 30]) {
+    for (const audioLag of [0.1, 0.5, 0.9]) {
+      const timeline = makeTimeline(makeSteppedSegments(step, audioLag, { is_break: true }));
+      assert.ok(measureSilence(timeline) < 0.05 && Math.abs(timeline.end - 12) < 0.01, `step ${step}, audioLag ${audioLag}`);
+    }
+  }
+});
+
+test('a step of the timestamps in which no time passes leaves no hole, and needs no keyframe', () => {
+  for (const step of [1.6, 3, 8, 9.5]) {
+    for (const audioLag of [-0.3, 0, 0.7]) {
+      const segments = makeSteppedSegments(step, audioLag, {});
+      // The demultiplexer holds each segment's last frame.
+      segments.slice(1).forEach((segment, index) => segment.video_frames.unshift(segments[index].video_frames.pop()));
+      segments[4].video_frames[0].duration += step;
+      segments[4].video_frames[1].is_keyframe = false;
+      segments[2].cues = [{ time: 106 + step, data: [1] }];
+      const timeline = makeTimeline(segments);
+      const samples = new VideoReader(timeline.findKeyframe(0)).readSamples(Infinity);
+      assertNoHoles(samples, 12);
+      assert.equal(samples.length, 300);
+      assert.ok(measureSilence(timeline) < 0.05 - Math.min(0, audioLag), `step ${step}, audioLag ${audioLag}`);
+      assert.equal(Math.round(timeline.cues[0].time), 6);
+    }
+  }
+});
+
+test('a pause of the encoder and a still picture with sound keep their duration', () => {
+  assert.equal(Math.round(makeTimeline([0, 4].map((time) => makeSegment(time, { program_time_ms: 1000 * time }))).end), 5);
+  const stillSegment = makeSegment(4, { program_time_ms: 1000 });
+  stillSegment.audio_tracks[0].frames.unshift(...[1, 2, 3].flatMap((time) => makeSegment(time).audio_tracks[0].frames));
+  assert.equal(Math.round(makeTimeline([makeSegment(0, { program_time_ms: 0 }), stillSegment]).end), 5);
 });

@@ -130,6 +130,16 @@ def test_hls_fallback_names_unplayable_audio(site, browser, options, codec_name)
     assert browser.read_texts("#notice")[0].startswith(f"No sound. This browser cannot play {codec_name}.")
 
 
+@pytest.mark.xfail(reason="the page gives the browser no frames of these formats", strict=True,
+                   raises=pytest.fail.Exception)
+@pytest.mark.parametrize("options", ["-c:a mp2", "-af aformat=channel_layouts=5.1(side)"], ids=["mp2", "side_layout"])
+def test_page_plays_the_audio_of_ffmpeg_defaults(site, browser, options):
+    play_fixed_playlist(site, browser, write_clip(site, f"-map 0 -map 2 {options}"))
+    browser.wait_for_state("Live")
+    if (notice := browser.read_texts("#notice")[0]).startswith("No sound."):
+        pytest.fail(notice)
+
+
 @pytest.mark.parametrize("options, codec_name", [
     ("-map 2 -c:v mpeg2video", "MPEG-2 video"), ("-map 2 -c:v libx265", "HEVC"), ("-c:v libx265", "HEVC")])
 def test_hls_fallback_names_unplayable_video_until_the_stream_ends(site, browser, options, codec_name):
