@@ -26,6 +26,9 @@ seeder in its pool. Two unrelated lists match with a probability of at most 1 in
 If all of a viewer's seeders are silent and a bootstrap address serves another publisher, that is either a second pool or the same one, moved. The viewer follows its list after 5 s,
 as a new viewer would.
 
+I later thought that a viewer could ban a tag that it had seen while its own pool still answered, since that proves two pools. It does not: an operator who gives the seeders another publisher one by one causes the same answers, and the viewer must
+then follow. `KnownIssueViewerWhosePoolIsSilentJoinsTheOther` and `ViewerFollowsAPoolWhoseSeedersGetAnotherPublisherOneByOne` are the two histories. Their datagrams are not compared byte for byte, and the ban was not built.
+
 ## Tests
 
 With a constant tag, the six `TwoPoolsTest` cases with two pools fail, and so does `NamedStreamTest.CatalogDoesNotFollowASeederIntoAnotherPool`.

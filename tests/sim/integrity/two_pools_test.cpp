@@ -1,5 +1,6 @@
 // Two pools share a key set, and a seeder's port passes from one to the other.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/support/node_network.h"
 
@@ -92,6 +93,31 @@ TEST_F(TwoPoolsTest, SeederThatGainsAStandbyStaysInItsPool) {
   const Seeder& seeder = start_seeder(kPoolA + 1, {.publishers = make_endpoints({kPoolA, kPoolA + 10})});
   advance_time(2s);
   EXPECT_GE(seeder.get_statistics().stored_segment_count, 6);
+}
+
+// The viewer must follow a pool whose seeders get another publisher one by one. Its list then has an address with the
+// other tag while its pool still answers, as it has here.
+TEST_F(TwoPoolsTest, KnownIssueViewerWhosePoolIsSilentJoinsTheOther) {
+  start_pool(kPoolA, 'a');
+  start_viewer(300, {kPoolA + 1, kPoolB + 1});
+  advance_time(5s);
+  start_pool(kPoolB, 'b');
+  for (int offset = 1; offset <= 4; ++offset) block_link(300, kPoolA + offset);
+  advance_time(15s);
+  const std::string& labels = get_observations(300).played_labels;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(labels, MatchesRegex("a+")), "labels");
+  EXPECT_THAT(labels, MatchesRegex("a{8,}b{1,12}"));
+}
+
+TEST_F(TwoPoolsTest, ViewerFollowsAPoolWhoseSeedersGetAnotherPublisherOneByOne) {
+  start_pool(kPoolA, 'a');
+  start_publisher(kPoolB, 'b');
+  for (int offset = 1; offset <= 4; ++offset) {
+    start_seeder(kPoolA + offset, {.publishers = {make_endpoint(kPoolB)}});
+    advance_time(3s);
+  }
+  advance_time(15s);
+  EXPECT_THAT(get_observations(kPoolA + kViewerOffset).played_labels, MatchesRegex("a+b{5,}"));
 }
 
 TEST_F(TwoPoolsTest, ViewerFollowsAWholePoolThatRestartsWithAnotherPublisher) {

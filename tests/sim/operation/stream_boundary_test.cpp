@@ -1,5 +1,6 @@
 // A viewer learns of the start and the end of a stream that the seeders do not carry at that time.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/support/node_network.h"
 #include "viewer/stream_status.h"
@@ -27,8 +28,9 @@ class StreamBoundaryTest : public testing::TestWithParam<std::string>, protected
       start_seeder(port, config);
     }
   }
-  void publish_stream(char label, std::uint64_t key_id = 1, Duration clock_error = {}) {
+  void publish_stream(char label, std::uint64_t key_id = 1, Duration clock_error = {}, BroadcastId broadcast_id = 0) {
     PublisherConfig config{.key = kKey, .unix_time_offset = clock_error};
+    config.broadcast_id = broadcast_id;
     if (!GetParam().empty()) {
       config.key = issue_stream_key(kKey, {.name = GetParam(), .id = key_id, .issue_unix_ms = key_id});
       config.seeders = make_endpoints({1, 2});
@@ -139,6 +141,22 @@ TEST_P(StreamBoundaryTest, WaitingViewerReportsAMissedStreamAfterTheNextHasBegun
     end_input(kPublisherPort);
     advance_time(7s);
   }
+}
+
+// No commit names a stream that has no end.
+TEST_P(StreamBoundaryTest, KnownIssueWaitingViewerMissesAnUnendedBroadcastUnreported) {
+  watch_stream(kViewerPort);
+  advance_time(6500ms);
+  set_links(kViewerPort, true);
+  publish_stream('a', 1, {}, 1);
+  advance_time(8s);
+  publish_stream('b', 1, {}, 2);
+  advance_time(3s);
+  set_links(kViewerPort, false);
+  advance_time(10s);
+  const Observations& viewer = get_observations(kViewerPort);
+  EXPECT_THAT(viewer.played_labels, testing::MatchesRegex("b{5,}"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(viewer.skipped_duration, 7s), "skipped_duration");
 }
 
 TEST_P(StreamBoundaryTest, WaitingViewerReportsNoStreamThatEndedBeforeItsWait) {
