@@ -9,10 +9,11 @@ export class ListenerSet {
    * @param {EventTarget} target
    * @param {string} type
    * @param {(event: any) => void} listener
+   * @param {boolean} usesCapture
    */
-  addListener(target, type, listener) {
-    target.addEventListener(type, listener);
-    this.#removers.push(() => target.removeEventListener(type, listener));
+  addListener(target, type, listener, usesCapture = false) {
+    target.addEventListener(type, listener, usesCapture);
+    this.#removers.push(() => target.removeEventListener(type, listener, usesCapture));
   }
 
   removeListeners() {

@@ -123,6 +123,12 @@ export class LivePlayer {
     this.#listeners.addListener(document, 'resume', () => this.#hasUserPaused || !this.isPaused || (this.#phase = 'ready'));
     this.#listeners.addListener(video, 'seeking', () => this.#followSeek());
     this.#listeners.addListener(video, 'seeked', () => this.#writer?.completeSeek());
+    // An element whose decoder is drained before a gap can end there. Its page must not take that for the end of the stream.
+    this.#listeners.addListener(video, 'ended', (event) => {
+      if (!this.#writer?.hasDrainedDecoder) return;
+      event.stopImmediatePropagation();
+      this.#controlPlayback();
+    }, true);
     // A hidden tab's timers are late.
     for (const type of ['loadedmetadata', 'seeked', 'play', 'waiting']) this.#listeners.addListener(video, type, () => this.#controlPlayback());
     this.#runControlLoop();

@@ -61,6 +61,7 @@ export class MediaWriter {
   requestTime = NaN; // In seconds of performance.now.
   /** @type {number | undefined} */
   refusedAudioTime; // Of the audio that the browser has failed to append.
+  hasDrainedDecoder = false; // The latest end of the source was before a gap, and not that of the stream.
   tracks;
 
   /**
@@ -204,15 +205,15 @@ export class MediaWriter {
     return frame !== undefined && this.position > frame.time - frameCount * frame.duration;
   }
 
-  // The end of the source drains it. Later audio keeps the element from ending there, which would pause it.
+  // The end of the source drains it. Later audio keeps the element from ending there. Without an audio track it may end.
   get #canDrainDecoder() {
-    return this.#isNearBlockingFrame(MAX_UNSHOWN_FRAME_COUNT) && !this.isSeeking && this.#audioReader !== null &&
-      this.#timeline.audioEnd > this.#videoReader.blockingFrame.time + DRAIN_TIMEOUT;
+    return this.#isNearBlockingFrame(MAX_UNSHOWN_FRAME_COUNT) && !this.isSeeking &&
+      (!this.#audioReader || this.#timeline.audioEnd > this.#videoReader.blockingFrame.time + DRAIN_TIMEOUT);
   }
 
   // That is the fan's pause. A drained element that has ended is beyond the blocking frame.
   get #hasPausedBeforeGap() {
-    return this.#video.paused && (this.#video.seeking || !this.#isNearBlockingFrame(0));
+    return this.#video.paused && !this.#video.ended && (this.#video.seeking || !this.#isNearBlockingFrame(0));
   }
 
   #computeWriteDuration() {
@@ -276,9 +277,11 @@ export class MediaWriter {
 
   #maintainBuffers() {
     if (!this.#isIdle || this.#source.readyState !== 'open' || this.#pendingPosition !== null) return;
-    if (this.#canDrainDecoder && this.#buffers.audio.hasMediaWithin(this.#videoReader.blockingFrame.time + DRAIN_TIMEOUT, Infinity)) {
+    if (this.#canDrainDecoder && (this.#buffers.audio?.hasMediaWithin(this.#videoReader.blockingFrame.time + DRAIN_TIMEOUT, Infinity) ?? true)) {
+      this.hasDrainedDecoder = true;
       this.#source.endOfStream();
     } else if (this.#timeline.hasEnded && this.#hasWrittenAll) {
+      this.hasDrainedDecoder = false;
       this.#source.endOfStream();
     } else if (!this.isSeeking && this.position > this.#removalTime + REMOVAL_INTERVAL) {
       this.#removePlayedSamples();

@@ -18,4 +18,6 @@ it gets further ones, so the seek discarded them. I first blamed Chromium's fram
 The seek now continues such an element. `test_open_gops_continue_after_a_long_task_of_the_page_at_a_gap` shows it. Checking only `ended` passed that test but not the tester's script.
 I then guessed that the duration had grown again before the seek. In fact the element ended after the seek had begun, while its buffers were cleared, so the page decides when it sets the position.
 
-**Open.** A stream without audio is not drained, because its element would end and pause there. It still loses the decoder's two or three pictures before such a gap.
+**Without audio.** Such a stream was at first not drained, because its element would end and pause there, and lost two or three pictures. The seek continues an ended element anyway, so it is now drained too.
+The player stops that `ended` event, which an embedding page would take for the end of the stream. The case `without_audio` of both tests shows it.
+I rejected a silent audio track: it cannot be added without restarting the element, and can cost an unmuted element its autoplay.

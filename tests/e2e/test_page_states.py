@@ -451,27 +451,25 @@ def wait_without_errors(browser, video_condition):
 
 
 # In the first case, the gap takes the B-frames of the last P-frame. In the second, the picture order count decreases.
-@pytest.mark.parametrize("last_frame_count, next_index, output_options", [
-    (3, 5, []), (15, 7, []), pytest.param(15, 7, ["-an"], marks=pytest.mark.xfail(
-        reason="without audio, the decoder is not drained", strict=False, raises=pytest.fail.Exception))],
-    ids=["b_frames", "order_count", "without_audio"])
+@pytest.mark.parametrize("last_frame_count, next_index, output_options", [(3, 5, []), (15, 7, []), (15, 7, ["-an"])],
+                         ids=["b_frames", "order_count", "without_audio"])
 def test_hls_fallback_decodes_the_whole_open_gop_after_a_gap(site, browser, last_frame_count, next_index,
                                                              output_options):
     entries = write_open_gop_segments(site, last_frame_count, *output_options)
     playlist = PLAYLIST_HEADER + "".join(entries[:3])
     play_until_stall(site, browser, playlist)
+    browser.execute_script("document.querySelector('video').onended = () => (window.hasEnded = true)")
     replace_playlist(site, f"{playlist}#EXT-X-DISCONTINUITY\n{''.join(entries[next_index:][:3])}#EXT-X-ENDLIST\n")
-    wait_without_errors(browser, "ended")
+    wait_without_errors(browser, "currentTime > 0 && window.hasEnded")
     # The five whole GOPs lose only the leading pictures of their two entry points.
     missing_count = 126 + last_frame_count - browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames")
-    assert missing_count <= 4
+    assert missing_count <= 0
     assert_continuous_pictures(browser, start_s=LEAD_IN_START_S)
     assert max(list_pictures(browser, "gray_share")) < 0.2  # No picture of a lead-in is shown.
-    if missing_count > 0:
-        pytest.fail(f"{missing_count} frames were not decoded")
 
 
-def test_open_gops_continue_after_a_long_task_of_the_page_at_a_gap(site, browser):
+@pytest.mark.parametrize("output_options", [[], ["-an"]], ids=["with_audio", "without_audio"])
+def test_open_gops_continue_after_a_long_task_of_the_page_at_a_gap(site, browser, output_options):
     browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": """
         const { endOfStream } = MediaSource.prototype;
         MediaSource.prototype.endOfStream = function () {
@@ -480,7 +478,7 @@ def test_open_gops_continue_after_a_long_task_of_the_page_at_a_gap(site, browser
           window.hasBlocked = true;
           for (const end = Date.now() + 2500; Date.now() < end;);
         };"""})
-    entries = write_open_gop_segments(site, 15)
+    entries = write_open_gop_segments(site, 15, *output_options)
     playlist = PLAYLIST_HEADER + "".join(entries[:3])
     play_until_stall(site, browser, playlist)
     playlist += "#EXT-X-DISCONTINUITY\n"
