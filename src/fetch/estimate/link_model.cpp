@@ -81,6 +81,10 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
   BurstSample timed_sample = sample;
   if (!sample.queue_delay && sample.is_split && !sample.is_train)
     timed_sample.queue_delay = path.get_rtt() - path.get_estimates().get_base_rtt();
+  // A sender that is short of CPU time sends a burst long after its timestamp. The viewer's own queue would have spread
+  // that burst, and smaller bursts would cost the sender more.
+  if (path.get_status().load.is_cpu_limited && sample.arrival_rate > stream_rate_ * kMaxStepRateFactor)
+    timed_sample.queue_delay.reset();
   const PacingController::Overflow overflow = pacing_.add_burst(now, timed_sample, get_state(now));
   // Other flows' queue may pass for the path's base delay, so that only this shows them.
   if (overflow == PacingController::Overflow::kShared) detector_.mark_contended();

@@ -140,6 +140,9 @@ void PacingController::update_search(TimePoint now, const Window& window, const 
   if (window.min_queue_delay != Duration::max()) {
     lasting_delay_ = std::min(window.min_queue_delay, lasting_delay_ + scale_duration(duration, kLastingDelayRise));
     own_delay_ = window.min_queue_delay - lasting_delay_;
+  } else if (!window.ends_with_train) {
+    // An earlier delay would otherwise count as an overload for as long as the senders report a backlog.
+    own_delay_ = {};
   }
   const DataRate carried_rate =
       kMaxIpPacketSize * window.received_count / duration / (1 - std::min(window.get_loss(), link.random_loss));

@@ -21,6 +21,7 @@ constexpr int kNarrowUplinkCopyCount = 6;
 constexpr Duration kCongestedUplinkDelay = 100ms;
 constexpr int kCongestedUplinkCopyCount = 2;
 constexpr int kCpuBacklogCopyCount = 3;
+constexpr int kCpuBacklogRequestCopyCount = 2;
 constexpr Duration kLongPoolDelay = 1100ms;
 // Of a segment's size: the most that a batch and its copies may request, and the same in a saturated pool.
 constexpr double kMaxBatchFraction = 0.6;
@@ -133,7 +134,8 @@ int compute_repair_copy_count(double loss, int round_count, bool was_repaired) {
 
 int compute_request_copy_count(const FetchState& state, int round_count) {
   // A copy costs a seeder CPU time, but none of its upload cap.
-  if (!state.policy.request_copies || has_cpu_backlog(state) ||
+  // Under a backlog, only a request that no other can follow is worth one.
+  if (!state.policy.request_copies || state.host.is_saturated() || (has_cpu_backlog(state) && round_count > 1) ||
       (state.pool_delay > 0ms && round_count > kScarceRoundCount))
     return 1;
   const double risk = round_count <= kScarceRoundCount ? 0.0015 : round_count <= kSufficientRoundCount ? 0.015 : 1;
@@ -142,9 +144,10 @@ int compute_request_copy_count(const FetchState& state, int round_count) {
   const double loss = std::min(state.link.get_loss(), kMaxRandomLoss);
   const bool is_narrow = is_uplink_narrow(state);
   const double copy_loss = round_count <= (is_narrow ? 1 : kScarceRoundCount) ? state.link.get_run_loss() : loss;
-  const int max_copy_count = is_uplink_congested(state) ? kCongestedUplinkCopyCount
-                             : is_narrow                ? kNarrowUplinkCopyCount
-                                                        : kMaxRequestCopyCount;
+  const int max_copy_count = has_cpu_backlog(state)       ? kCpuBacklogRequestCopyCount
+                             : is_uplink_congested(state) ? kCongestedUplinkCopyCount
+                             : is_narrow                  ? kNarrowUplinkCopyCount
+                                                          : kMaxRequestCopyCount;
   int copy_count = 1;
   for (double probability = loss; probability > risk && copy_count < max_copy_count; probability *= copy_loss)
     ++copy_count;
@@ -155,7 +158,8 @@ int compute_range_request_copy_count(const FetchState& state, int round_count, b
   const int effective_count = is_link_scarce ? std::min(round_count, kScarceRoundCount) : round_count;
   const int copy_count = compute_request_copy_count(state, effective_count);
   const double spare_round_count = std::min(effective_count - 1, kScarceRoundCount) - kRangeRepairRoundCount;
-  return std::min(round_count <= kScarceRoundCount && copy_count > 1 ? copy_count + 2 : copy_count,
+  const bool has_extra_copies = round_count <= kScarceRoundCount && copy_count > 1 && !has_cpu_backlog(state);
+  return std::min(has_extra_copies ? copy_count + 2 : copy_count,
                   count_affordable_messages(state, std::max(spare_round_count, 0.0)));
 }
 

@@ -49,6 +49,33 @@ class CpuBacklogTest : public testing::Test {
   FetchState state{{}, 1};
 };
 
+// Smaller bursts would cost the senders more CPU time, and so prolong the delay.
+TEST_F(CpuBacklogTest, DelayOfBurstsThatArriveAtOnceDoesNotLowerTheExpectedRate) {
+  TimePoint now = kNow;
+  const auto measure_expected_rate = [&](Duration queue_delay) {
+    for (int index = 0; index < 40; ++index) {
+      BurstSample sample{now += 80ms, make_prefix_mask(54), make_prefix_mask(54)};
+      sample.queue_delay = queue_delay;
+      sample.arrival_rate = kUnlimitedRate;
+      sample.has_status = false;
+      state.link.add_burst(now, *state.paths[index % 4], sample);
+      state.link.update_rates(now, state.paths, DataRate::from_mbps(4));
+    }
+    return state.link.get_expected_rate();
+  };
+  const DataRate expected_rate = measure_expected_rate(0ms);
+  ASSERT_GT(expected_rate, DataRate::from_mbps(20));
+  EXPECT_EQ(measure_expected_rate(60ms), expected_rate);
+}
+
+TEST_F(CpuBacklogTest, OnlyARequestOfTheLastRoundHasACopyOnALossyLink) {
+  for (int index = 0; index < 20; ++index)
+    state.link.add_burst(kNow, *state.paths[index % 4],
+                         {kNow, make_prefix_mask(50), make_prefix_mask(50) & ~0x101010ULL});
+  EXPECT_EQ(compute_range_request_copy_count(state, 1, false), 2);
+  EXPECT_EQ(compute_range_request_copy_count(state, 2, false), 1);
+}
+
 TEST_F(CpuBacklogTest, JobWaitsWhileNoSenderAnswers) { EXPECT_GT(compute_job_timeout(40, 3s), 1s); }
 
 TEST_F(CpuBacklogTest, JobLeavesANewSenderThatDoesNotAnswerWhileAnotherDoes) {

@@ -29,6 +29,20 @@ TEST(PacingControllerTest, TheSameLossInRunsInsideBurstsIsNoOverload) {
   EXPECT_EQ(measure_rate(make_prefix_mask(12) << 10), kExpectedRate);
 }
 
+TEST(PacingControllerTest, DelayOfOneWindowIsNoOverloadOfLaterWindowsWithoutDelaySamples) {
+  PacingController controller;
+  LinkState link = kLink;
+  link.burst_rate = kExpectedRate;
+  TimePoint now{};
+  for (int index = 0; index < 100; ++index) {
+    BurstSample sample{now += 50ms, make_prefix_mask(50), make_prefix_mask(50)};
+    if (index < 25) sample.queue_delay = 0ms;
+    if (index >= 30 && index < 32) sample.queue_delay = 60ms;
+    controller.add_burst(now, sample, link);
+  }
+  EXPECT_EQ(controller.compute_rates(now, link).pacing_rate, kExpectedRate);
+}
+
 class PacingRestartTest : public testing::Test {
  protected:
   static constexpr int kPacketCount = 50;
