@@ -229,6 +229,7 @@ TimePoint SendScheduler::compute_priority(TimePoint now, const Connection& conne
 
 TimePoint SendScheduler::get_established_time(const Connection& connection) const {
   const TimePoint start_time = connection.session.start_time;
+  if (start_time <= established_start_time_) return start_time;
   const bool has_joined_in_backlog = cpu_backlog_time_ < start_time + kNewSessionDuration / 2;
   return start_time + (has_joined_in_backlog ? kMaxNewSessionDuration : kNewSessionDuration);
 }
@@ -342,36 +343,42 @@ void SendScheduler::send_bursts(TimePoint now) {
     schedule_connection(now, index);
     if (ready_.is_empty() || ready_.get_first_index() != index) continue;
 
-    Connection& connection = connections_[index];
-    if (connection.endpoint.is_reliable() && flow_control_ != nullptr &&
-        !flow_control_->poll_writable(connection.endpoint, connection.id)) {
-      connection.is_blocked = true;
-      ready_.remove_index(index);
-      continue;
-    }
-    const int max_packet_count =
-        static_cast<int>(std::min<double>(output_.get_max_burst_packet_count(connection.endpoint.is_reliable()),
-                                          get_allowance(now, connection) / kMaxIpPacketSize));
-    ServedStream& stream = streams_[connection.stream_index];
-    const BurstPlan plan =
-        connection.jobs.plan_burst(now, stream.content->window, max_packet_count, load_.is_cpu_limited);
-    burst_time_ = output_.get_burst_time(plan.packet_count);
+    burst_time_ = try_send_burst(now, index);
     if (burst_time_ > now) {
       cpu_backlog_time_ = now - late_call_time_ < kLateCallWindow ? std::min(backlog_time, now) : kNever;
       return;
     }
-    BRAIDCAST_ASSERT(plan.packet_count <= kMaxBurstPacketCount || connection.endpoint.is_reliable());
-    const DataSize size = send_burst(now, connection, plan);
-    stream.has_sent_burst = true;
-    ++burst_count;
-    if (connection.role == Claims::Role::kViewer) {
-      const bool is_new = now < get_established_time(connection);
-      viewer_delay_ += ((is_new ? Duration{} : now - plan.due_time) - viewer_delay_) / kMaxBurstCount;
-    }
-    if (connection.job_priority != JobPriority::kSpareCopy) charge_burst(now, connection, size);
-    schedule_connection(now, index);
+    burst_count += connections_[index].is_blocked ? 0 : 1;
   }
   burst_time_ = cpu_backlog_time_ = kNever;
+}
+
+TimePoint SendScheduler::try_send_burst(TimePoint now, std::uint32_t index) {
+  Connection& connection = connections_[index];
+  if (connection.endpoint.is_reliable() && flow_control_ != nullptr &&
+      !flow_control_->poll_writable(connection.endpoint, connection.id)) {
+    connection.is_blocked = true;
+    ready_.remove_index(index);
+    return now;
+  }
+  const int max_packet_count =
+      static_cast<int>(std::min<double>(output_.get_max_burst_packet_count(connection.endpoint.is_reliable()),
+                                        get_allowance(now, connection) / kMaxIpPacketSize));
+  ServedStream& stream = streams_[connection.stream_index];
+  const BurstPlan plan =
+      connection.jobs.plan_burst(now, stream.content->window, max_packet_count, load_.is_cpu_limited);
+  const TimePoint burst_time = output_.get_burst_time(plan.packet_count);
+  if (burst_time > now) return burst_time;
+  BRAIDCAST_ASSERT(plan.packet_count <= kMaxBurstPacketCount || connection.endpoint.is_reliable());
+  const DataSize size = send_burst(now, connection, plan);
+  stream.has_sent_burst = true;
+  if (connection.role == Claims::Role::kViewer) {
+    const bool is_new = now < get_established_time(connection);
+    viewer_delay_ += ((is_new ? Duration{} : now - plan.due_time) - viewer_delay_) / kMaxBurstCount;
+  }
+  if (connection.job_priority != JobPriority::kSpareCopy) charge_burst(now, connection, size);
+  schedule_connection(now, index);
+  return burst_time;
 }
 
 // Traffic above the rates is not charged, so that it does not demote the client's later traffic.
@@ -413,6 +420,17 @@ void SendScheduler::send_control_messages(TimePoint now) {
   send_statuses(now, excess_statuses_);
 }
 
+// A message costs about the same CPU time with and without media. Under a CPU backlog, lone Statuses for the viewers
+// that wait longest would take the time that their bursts need.
+bool SendScheduler::try_replace_status(TimePoint now, std::uint32_t index) {
+  const Connection& connection = connections_[index];
+  if (!is_cpu_bound_ || cpu_backlog_time_ == kNever || connection.role != Claims::Role::kViewer) return false;
+  schedule_connection(now, index);
+  if (ready_.has_index(index) && get_refill_time(connection) <= now) try_send_burst(now, index);
+  burst_time_ = std::max(burst_time_, now + 1us);
+  return !statuses_.has_index(index) && !excess_statuses_.has_index(index);
+}
+
 void SendScheduler::send_statuses(TimePoint now, IndexedHeap& queue) {
   const bool has_backlog = cpu_backlog_time_ != kNever || receive_delay_ > kMinBacklog;
   for (int count = 0; !queue.is_empty() && std::max(control_time_, output_.get_control_time()) <= now; ++count) {
@@ -423,6 +441,7 @@ void SendScheduler::send_statuses(TimePoint now, IndexedHeap& queue) {
     }
     const std::uint32_t index = queue.get_first_index();
     Connection& connection = connections_[index];
+    if (try_replace_status(now, index)) continue;
     MessageBuffer buffer;
     const ByteView status = encode_status(now, connection, {}, buffer);
     connection.sent_counter.add_size(now, output_.send_control(now, connection.endpoint, status));

@@ -43,6 +43,8 @@ class SendScheduler {
   void set_flow_control(FlowControl* flow_control) { flow_control_ = flow_control; }
   void set_load(const ServerLoad& load) { load_ = load; }
   void set_cpu_bound(bool is_cpu_bound) { is_cpu_bound_ = is_cpu_bound; }
+  // The sessions that have begun until `now` have the priority of established ones.
+  void establish_sessions(TimePoint now) { established_start_time_ = now; }
   // For the next send_due_messages: how long the latest request waited in the socket.
   void set_receive_delay(Duration delay) { receive_delay_ = delay; }
   [[nodiscard]] Duration get_viewer_delay() const { return viewer_delay_; }
@@ -91,6 +93,8 @@ class SendScheduler {
   // Returns the connection's position in `ready_`, and lowers `timer` to when that changes.
   TimePoint compute_priority(TimePoint now, const Connection& connection, TimePoint deadline, TimePoint& timer) const;
   void send_bursts(TimePoint now);
+  // Returns when the rate limit allows the burst. It is sent unless that is after `now`, or its connection is blocked.
+  TimePoint try_send_burst(TimePoint now, std::uint32_t index);
   void update_backlog(TimePoint now);
   DataSize send_burst(TimePoint now, Connection& connection, const BurstPlan& plan);
   void charge_burst(TimePoint now, Connection& connection, DataSize size);
@@ -98,6 +102,8 @@ class SendScheduler {
   [[nodiscard]] TimePoint get_refill_time(const Connection& connection) const;
   void queue_status(TimePoint now, std::uint32_t index);
   void send_control_messages(TimePoint now);
+  // Returns whether the connection no longer waits for a lone Status, because a burst has carried one.
+  bool try_replace_status(TimePoint now, std::uint32_t index);
   void send_statuses(TimePoint now, IndexedHeap& queue);
   [[nodiscard]] Duration compute_backlog(TimePoint now, const Connection& connection) const;
   // Adds the ingest record of the edge to a viewer's `status`, or removes the edge, unless the viewer knows it.
@@ -128,6 +134,7 @@ class SendScheduler {
   IndexedHeap statuses_;         // Those that need a Status: the urgent ones, then the oldest.
   IndexedHeap excess_statuses_;  // The same for viewers above their message rate, while Statuses have a backlog.
   std::vector<IndexedHeap::Entry> scratch_entries_;
+  TimePoint established_start_time_ = kDistantPast;
   TimePoint burst_time_ = kNever;            // When send_bursts can next make progress.
   TimePoint rate_limit_time_ = kNever;       // Since when due bursts have been waiting for the rate limit.
   TimePoint cpu_backlog_time_ = kNever;      // The same, for the thread.

@@ -78,6 +78,10 @@ void Server::record_thread_times(TimePoint now, const ThreadTimes& times) {
                          .is_settled = cpu_.is_settled(),
                          .readmission_rate = cpu_.get_readmission_rate()});
   scheduler_.set_cpu_bound(ledger_.is_cpu_bound());
+  // Shed viewers that return are a load that the thread has carried. Behind all others, they would stay at their
+  // deadlines, and their timeouts would take the CPU time that drains the backlog.
+  if (ledger_.get_committed_rate() < std::min(cpu_.get_readmission_rate(), cpu_.get_capacity().value_or(DataRate{})))
+    scheduler_.establish_sessions(now);
   shed_new_sessions(now);
   if (!cpu_.is_overloaded()) return;
   cpu_.record_shedding();

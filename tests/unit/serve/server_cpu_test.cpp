@@ -114,6 +114,19 @@ TEST_F(ServerCpuTest, ServesViewersAboveTheirMessageRateAndNewSessionsLast) {
   for (const int index : {0, 1, 2}) EXPECT_EQ(sent[index].destination, viewers[index].endpoint);
 }
 
+TEST_F(ServerCpuTest, PollInABacklogIsAnsweredWithTheDueBurst) {
+  add_viewers(200, 0, 1min);
+  run_thread(3s, 70ms, 30ms);
+  add_viewers(1, 0, 0s);
+  for (TestClient& viewer : viewers)
+    send_request(viewer, {.needs_status = &viewer == &viewers.back(), .jobs = {viewer.make_job(0, 0xFFFF)}});
+  sent.clear();
+  server.process_timeouts(now);
+  ASSERT_LT(sent.size(), 100U);
+  EXPECT_EQ(count_packets(viewers.back()), 16);
+  EXPECT_EQ(get_bursts(viewers.back()).size(), 1U);
+}
+
 TEST_F(ServerCpuTest, DropsWhatHasExpiredInTheReceiveQueue) {
   TestClient viewer = connect_client();
   const Bytes request = encode_request(viewer, {.jobs = {viewer.make_job(0, 1, {}, 900ms), viewer.make_job(1, 3)}});
