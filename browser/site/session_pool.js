@@ -144,7 +144,9 @@ export class SessionPool {
     this.#deferralTimes.delete(address);
     this.#runSession(address, session).finally(() => {
       this.#limiter.recordEnd(performance.now(), address);
-      if (this.#sessions.get(address) === session) this.#sessions.delete(address);
+      if (this.#sessions.get(address) !== session) return;
+      this.#sessions.delete(address);
+      this.#handlers.handleSessionEnd(address);
     });
   }
 

@@ -137,6 +137,7 @@ class Path {
 
   // For a switch of streams. The path sends Hellos, because only a Welcome has the next stream's certificate.
   void suspend_connection();
+  void discard_connection() { connection_ = suspended_connection_ = std::nullopt; }
   // Whether it has neither a connection nor a suspended one, as after a restart of the sender.
   [[nodiscard]] bool has_lost_connection() const { return !get_latest_connection(); }
   // The connection that the sender holds, even if it is suspended.

@@ -312,6 +312,7 @@ std::optional<std::uint32_t> Server::open_connection(TimePoint now, const Datagr
   ++(claims.role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count);
   ++statistics_.opened_connection_count;
   opening_time_ = now;
+  if (claims.role == Claims::Role::kViewer) first_viewer_time_ = std::min(first_viewer_time_, now);
   return index;
 }
 

@@ -56,10 +56,8 @@ class Server final : public ContentSink {
   [[nodiscard]] bool has_startup_backlog() const { return cpu_.has_recent_delay() && !cpu_.is_settled(); }
   [[nodiscard]] bool has_spare_cpu() const { return !has_startup_backlog() && !cpu_.has_recent_saturation(); }
 
-  // Whether bursts wait for the thread and not for the cap. The thread then defers handshakes.
-  [[nodiscard]] bool has_burst_backlog(TimePoint now) const {
-    return scheduler_.get_cpu_backlog_duration(now) > 0ms && get_next_timeout() <= now + 1us;
-  }
+  // The part of the thread's running time that TLS handshakes may take. It is 1 unless bursts wait for the thread.
+  [[nodiscard]] double get_handshake_share(TimePoint now) const;
 
   // Restarts every connection's idle timeout, and sends each client a Status. For an owner that is itself cut off.
   void renew_connections(TimePoint now);
@@ -177,6 +175,7 @@ class Server final : public ContentSink {
   TimePoint min_hello_time_ = kDistantPast;  // Earlier Hellos arrived during a stall.
   TimePoint call_time_ = kDistantPast;
   TimePoint opening_time_ = kDistantPast;  // Of the latest connection.
+  TimePoint first_viewer_time_ = kNever;
   TimePoint version_warning_time_ = kDistantPast;
   TimePoint shedding_time_ = kDistantPast;
   std::array<EventBudget, 2> refusal_budgets_;  // By Hello::is_playing.

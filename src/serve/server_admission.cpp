@@ -33,6 +33,11 @@ constexpr float kMaxHandshakeUtilization = 0.84F;
 constexpr Duration kOpeningWindow = 500ms;
 // The delay of established viewers' bursts up to which Hellos precede them.
 constexpr Duration kMaxHandshakeBacklog = 200ms;
+// A backlog may last, and a viewer that has lost its senders must still get a session before its browser gives up.
+constexpr double kMinHandshakeShare = 0.25;
+// After a restart, each browser needs one handshake as urgently as its media. Those of a full thread take this long.
+constexpr double kStartupHandshakeShare = 0.5;
+constexpr Duration kStartupDuration = 2500ms;
 constexpr double kMaxAdmissionError = 1.05;  // Of the capacity.
 
 // The most that one connection takes from another token.
@@ -229,6 +234,13 @@ void Server::record_offer(TimePoint now, const Hello& hello, Duration hello_age)
       (!cpu_.is_settled() || scheduler_.get_viewer_delay() < kMaxHandshakeBacklog)) {
     scheduler_.shorten_next_batch();
   }
+}
+
+double Server::get_handshake_share(TimePoint now) const {
+  if (scheduler_.get_cpu_backlog_duration(now) == 0ms || get_next_timeout() > now + 1us) return 1;
+  const bool is_starting =
+      now - first_viewer_time_ < kStartupDuration && scheduler_.get_viewer_delay() < kMaxHandshakeBacklog;
+  return is_starting ? kStartupHandshakeShare : kMinHandshakeShare;
 }
 
 DataRate Server::compute_offer(const Hello& hello) const {

@@ -37,7 +37,8 @@ CandidatePool::CandidatePool(const std::vector<Endpoint>& bootstrap_seeders, con
     : verifiers_{{verifier.get_stream(), verifier}},
       random_(random_seed),
       expiry_random_(~random_seed),
-      has_sessions_(has_sessions) {
+      has_sessions_(has_sessions),
+      reconnection_pacer_(random_seed + 2) {
   candidates_.reserve(kMaxCandidateCount);
   set_bootstrap_seeders(bootstrap_seeders);
   if (has_sessions || candidates_.size() > kMaxUnshuffledCount) shuffle_candidates(candidates_);
@@ -178,6 +179,7 @@ bool CandidatePool::accept_pool_tag(TimePoint now, const Endpoint& source, const
 void CandidatePool::add_welcome(const ConnectionOffer& offer, const Welcome& welcome) {
   if (Candidate* candidate = find_candidate(offer.endpoint)) {
     session_retention_.add_offer(*candidate, offer);
+    reconnection_pacer_.record_welcome(offer.hello_time + offer.rtt, *candidate);
     candidate->offer = offer;
     candidate->process_id = offer.process_id;
     if (candidate->is_bootstrap) candidate->record.site = welcome.site;
@@ -212,6 +214,31 @@ void CandidatePool::record_retirement(const Path& path, double excess_loss) {
   candidate->excess_loss = static_cast<float>(excess_loss);
   candidate->history_expiry_time =
       end_time + scale_duration(kHistoryLifetimePerCandidate, factor * expiry_random_.draw_between(0.5, 1.5));
+}
+
+void CandidatePool::record_session_end(TimePoint now, const Endpoint& seeder, bool was_sender,
+                                       const ViewerFetcher& fetcher) {
+  Candidate* candidate = find_candidate(seeder);
+  if (candidate == nullptr) return;
+  const bool was_open = was_sender || candidate->has_open_session(now);
+  candidate->offer.hello_time = candidate->answer_time = kDistantPast;
+  candidate->unanswered_probe_count = 0;
+  if (!was_open) return;
+  // A seeder that ends a session is likelier to be running than one that was never probed, so its turn comes first.
+  candidate->probe_time = kDistantPast - 1us;
+  const FetchState& state = fetcher.get_state();
+  if (reconnection_pacer_.has_live_sender(state) ||
+      !reconnection_pacer_.allows_probe(now, *candidate, candidates_, state, /*is_starved=*/true))
+    return;
+  record_probe(now, *candidate, state);
+  fetcher.send_probe(now, seeder, 0);
+}
+
+void CandidatePool::record_probe(TimePoint now, Candidate& candidate, const FetchState& state) {
+  reconnection_pacer_.record_probe(now, candidate, state);
+  if (candidate.unanswered_probe_count == 0) candidate.unanswered_time = now;
+  candidate.probe_time = now;
+  if (++candidate.unanswered_probe_count > kRetryProbeCount) candidate.offer = {};
 }
 
 bool CandidatePool::has_unanswered_probe(TimePoint time) const {
@@ -274,11 +301,17 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
   // The nearest site may have failed. Its many candidates would then hold a browser's few sessions for seconds.
   const bool prefers_remote = shortage != Shortage::kNone && fetcher.get_state().subscription.has_played &&
                               std::ranges::none_of(candidates_, is_local_sender);
+  const auto allows_session = [&](const Candidate& each) {
+    return reconnection_pacer_.is_active(now)
+               ? reconnection_pacer_.allows_probe(now, each, candidates_, fetcher.get_state(),
+                                                  shortage == Shortage::kRate)
+               : session_retention_.allows_probe(now, each);
+  };
   for (; count > 0; --count) {
     const auto get_priority = [&](const Candidate& candidate) {
       const bool is_excluded = candidate.probe_time == now || !candidate.is_eligible(now, shortage) ||
                                (session_limit && !session_limit->allows_probe(candidate)) ||
-                               !session_retention_.allows_probe(now, candidate) ||
+                               !allows_session(candidate) ||
                                (can_skip_senders && fetcher.find_path(candidate.get_endpoint()) != nullptr);
       const bool is_preferred =
           (prefers_refusing && is_refusing(candidate)) || (prefers_larger && is_larger(candidate));
@@ -297,9 +330,7 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
       if (const auto url = find_websocket_url(candidate->record)) urls_.emplace(candidate->endpoint, *url);
     }
     if (session_limit) session_limit->record_probe(*candidate);
-    if (candidate->unanswered_probe_count == 0) candidate->unanswered_time = now;
-    candidate->probe_time = now;
-    if (++candidate->unanswered_probe_count > kRetryProbeCount) candidate->offer = {};
+    record_probe(now, *candidate, fetcher.get_state());
     // Monitoring derives the duration of a probe cycle from this.
     const std::size_t cycle_size = candidates_.size() * get_probe_interval_factor(fetcher.get_state());
     // One sample of members at a time is enough, and a full seeder has no capacity for more.

@@ -7,6 +7,7 @@
 #include "common/random.h"
 #include "fetch/viewer_fetcher.h"
 #include "protocol/websocket_url.h"
+#include "viewer/reconnection_pacer.h"
 #include "viewer/session_retention.h"
 
 namespace braidcast {
@@ -37,6 +38,10 @@ struct Candidate {
   // As corrupting, by other viewers.
   [[nodiscard]] bool is_reported() const { return has_corruption_flag || offer.load.is_corrupting; }
   [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint; }
+  // Unlike its offer, the session outlasts a switch of streams.
+  [[nodiscard]] bool has_open_session(TimePoint now) const {
+    return ConnectionOffer{.hello_time = answer_time}.is_valid(now);
+  }
   [[nodiscard]] bool is_eligible(TimePoint now, Shortage shortage) const {
     return shortage == Shortage::kRate || now >= (shortage == Shortage::kSenderCount ? retrial_time : avoided_until);
   }
@@ -74,6 +79,10 @@ class CandidatePool {
   void add_welcome(const ConnectionOffer& offer, const Welcome& welcome);
   // Keeps the `excess_loss` of a sender that the viewer leaves, until that seeder is worth another trial.
   void record_retirement(const Path& path, double excess_loss);
+  // Requires an active ReconnectionPacer, and that the seeder is no longer a sender. It is probed at once if its
+  // session was open, and the viewer has neither a live sender nor another attempt.
+  void record_session_end(TimePoint now, const Endpoint& seeder, bool was_sender, const ViewerFetcher& fetcher);
+  [[nodiscard]] ReconnectionPacer& get_reconnection_pacer() { return reconnection_pacer_; }
   // Probes up to `count` candidates that are not senders: those probed longest ago first.
   void send_probes(TimePoint now, const ViewerFetcher& fetcher, int count, Shortage shortage = Shortage::kNone,
                    bool is_urgent = false);
@@ -90,6 +99,7 @@ class CandidatePool {
     return transport == transport_ ? candidates_ : unselected_candidates_;
   }
   void set_bootstrap_endpoints(Transport transport, const std::vector<Endpoint>& seeders);
+  void record_probe(TimePoint now, Candidate& candidate, const FetchState& state);
   void shuffle_candidates(std::vector<Candidate>& candidates);
   void add_member(const MemberRecord& record);
   void add_candidate(const Endpoint& endpoint, const MemberRecord& record, bool is_bootstrap);
@@ -109,6 +119,7 @@ class CandidatePool {
   absl::node_hash_map<Endpoint, WebSocketUrl>
       urls_;  // Only configured and verified ones. A sender may outlive its candidate.
   SessionRetention session_retention_;
+  ReconnectionPacer reconnection_pacer_;
 };
 
 }  // namespace braidcast

@@ -71,6 +71,21 @@ void SenderSelector::add_welcome(TimePoint now, const ConnectionOffer& offer, co
   next_timeout_ = now;
 }
 
+void SenderSelector::record_session_end(TimePoint now, const Endpoint& seeder) {
+  ReconnectionPacer& pacer = senders_.get_pool().get_reconnection_pacer();
+  pacer.record_session_end(now, seeder, state_);
+  // Otherwise the next message to that seeder opens a session at once.
+  if (!pacer.is_active(now)) return;
+  Path* path = fetcher_.find_path(seeder);
+  const bool was_sender = path != nullptr;
+  if (was_sender) {
+    path->discard_connection();  // Its close would start a handshake.
+    senders_.remove_sender(now, *path);
+  }
+  senders_.get_pool().record_session_end(now, seeder, was_sender, fetcher_);
+  next_timeout_ = now;
+}
+
 void SenderSelector::update_senders(TimePoint now, bool is_playing, bool has_playout_begun) {
   senders_.get_contact().record_receipts(now);
   const TimePoint site_check_time = site_monitor_.check_sites(now, fetcher_);

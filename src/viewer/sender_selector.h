@@ -21,6 +21,7 @@ class SenderSelector {
     next_timeout_ = now;
   }
   void add_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome);
+  void record_session_end(TimePoint now, const Endpoint& seeder);
   void record_stream_absence(TimePoint now) { senders_.get_contact().record_stream_absence(now); }
   // `is_playing` is whether the viewer has played a segment. Until then it yields to others when the pool is full.
   // `has_playout_begun` is whether a segment that it misses counts as skipped.

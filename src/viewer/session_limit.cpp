@@ -15,18 +15,13 @@ constexpr int kRemoteSpareCount = 3;
 constexpr int kStalledSpareCount = 6;
 constexpr Duration kHandshakeTimeout = 1s;
 
-// Unlike its offer, the session outlasts a switch of streams.
-bool has_open_session(TimePoint now, const Candidate& candidate) {
-  return ConnectionOffer{.hello_time = candidate.answer_time}.is_valid(now);
-}
-
 bool is_connecting(TimePoint now, const Candidate& candidate) {
-  return !has_open_session(now, candidate) && candidate.unanswered_probe_count > 0 &&
+  return !candidate.has_open_session(now) && candidate.unanswered_probe_count > 0 &&
          now - candidate.unanswered_time < kHandshakeTimeout;
 }
 
 bool has_usable_offer(TimePoint now, const Candidate& candidate, Shortage shortage) {
-  return has_open_session(now, candidate) && candidate.offer.available_rate >= kTokenRate &&
+  return candidate.has_open_session(now) && candidate.offer.available_rate >= kTokenRate &&
          candidate.is_eligible(now, shortage);
 }
 
@@ -107,7 +102,7 @@ void SessionLimit::record_probe(const Candidate& candidate) {
 }
 
 bool SessionLimit::has_session(const Candidate& candidate) const {
-  return has_open_session(now_, candidate) || is_connecting(now_, candidate) ||
+  return candidate.has_open_session(now_) || is_connecting(now_, candidate) ||
          fetcher_.find_path(candidate.get_endpoint()) != nullptr;
 }
 

@@ -165,6 +165,7 @@ void Viewer::probe_seeder(TimePoint now, const Endpoint& seeder) {
 void Viewer::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (is_finished_) return;
   fetcher_.get_quality_meter().advance_time(now);
+  if (datagram.payload.empty() && config_.has_sessions) return selector_.record_session_end(now, datagram.source);
   offer_reporter_.observe_datagram(datagram, fetcher_.get_paths());
   fetcher_.receive_datagram(now, datagram);
   if (renewal_query_) renewal_query_->receive_datagram(now, datagram);

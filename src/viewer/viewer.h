@@ -145,6 +145,7 @@ class Viewer : public Node, private FetchObserver {
   // For a transport that discards the datagrams for `seeder` until it has connected, and now has.
   void probe_seeder(TimePoint now, const Endpoint& seeder);
 
+  // With `has_sessions`, an empty datagram means that the session with its source has ended, or has failed to open.
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
   void process_timeouts(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_timeout() const override;

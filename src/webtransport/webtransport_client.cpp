@@ -122,12 +122,14 @@ bool WebTransportClient::can_start_handshake(TimePoint now, const Endpoint& peer
 }
 
 void WebTransportClient::process_timeouts(TimePoint now) {
+  std::vector<Endpoint> peers;
   std::erase_if(sessions_, [&](const auto& entry) {
     if (entry.second->process_timeouts(now)) return false;
-    ended_peers_.insert(entry.first);
+    ended_peers_.insert(peers.emplace_back(entry.first));
     has_contact_ = false;
     return true;
   });
+  for (const Endpoint& peer : peers) output_.deliver_datagram({.source = peer});
 }
 
 TimePoint WebTransportClient::get_next_timeout() const {

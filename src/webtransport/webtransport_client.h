@@ -10,7 +10,8 @@
 namespace braidcast {
 
 // Stands in for a browser in tests and under load. It opens a session to each destination, and holds the latest
-// datagram until that is ready. It does not check certificates: every message inside is authenticated.
+// datagram until that is ready. It delivers an empty datagram when a session ends. It does not check certificates:
+// every message inside is authenticated.
 class WebTransportClient : public Tunnel {
  public:
   explicit WebTransportClient(TunnelOutput& output, ClientProfile profile = ClientProfile::kGeneric);

@@ -53,7 +53,7 @@ for (const [wasLinkDown, expectedCount] of [[true, 3], [false, 1]]) {
       closed = new Promise((resolve) => closers.push(resolve));
       datagrams = { writable: new WritableStream(), readable: new ReadableStream() };
     };
-    const pool = new SessionPool({ first_period_index: 0, period_s: 1e12, sha256: ['00'] }, { handleSessionStart() {} });
+    const pool = new SessionPool({ first_period_index: 0, period_s: 1e12, sha256: ['00'] }, { handleSessionStart() {}, handleSessionEnd() {} });
     const sendDatagrams = () => runTasks(addresses.forEach((address) => pool.sendDatagram(address, [])));
     await sendDatagrams();
     now = 1000;

@@ -10,8 +10,8 @@ constexpr Duration kRetryInterval = 10ms;
 
 }  // namespace
 
-HandshakeScheduler::HandshakeScheduler(EventLoop& loop, std::function<bool(TimePoint)> has_burst_backlog)
-    : loop_(loop), has_burst_backlog_(std::move(has_burst_backlog)), timer_(loop, [this] { run_handshakes(); }) {}
+HandshakeScheduler::HandshakeScheduler(EventLoop& loop, std::function<double(TimePoint)> get_handshake_share)
+    : loop_(loop), get_handshake_share_(std::move(get_handshake_share)), timer_(loop, [this] { run_handshakes(); }) {}
 
 void HandshakeScheduler::schedule_source(HandshakeSource& source) {
   if (std::ranges::count(sources_, &source) == 0) sources_.push_back(&source);
@@ -20,7 +20,7 @@ void HandshakeScheduler::schedule_source(HandshakeSource& source) {
 }
 
 void HandshakeScheduler::run_handshakes() {
-  is_due_ = !budget_.run_handshakes(has_burst_backlog_(read_clock()), read_thread_cpu_time,
+  is_due_ = !budget_.run_handshakes(get_handshake_share_(read_clock()), read_thread_cpu_time,
                                     [this] { return run_next_handshake(); });
   if (is_due_) {
     loop_.skip_poll_interval();

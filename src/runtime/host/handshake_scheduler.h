@@ -10,7 +10,7 @@ namespace braidcast {
 // handshake beyond its address's share runs only if no transport has another.
 class HandshakeScheduler {
  public:
-  HandshakeScheduler(EventLoop& loop, std::function<bool(TimePoint)> has_burst_backlog);
+  HandshakeScheduler(EventLoop& loop, std::function<double(TimePoint)> get_handshake_share);
 
   // Must follow the arrival of a handshake at `source`.
   void schedule_source(HandshakeSource& source);
@@ -23,7 +23,7 @@ class HandshakeScheduler {
   bool run_next_handshake();
 
   EventLoop& loop_;
-  std::function<bool(TimePoint)> has_burst_backlog_;
+  std::function<double(TimePoint)> get_handshake_share_;
   HandshakeBudget budget_;
   std::vector<HandshakeSource*> sources_;  // The next one first.
   Timer timer_;

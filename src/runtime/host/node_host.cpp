@@ -83,7 +83,7 @@ void NodeHost::attach_tunnel(const TunnelFactory& make_tunnel) {
 HandshakeScheduler& NodeHost::get_handshake_scheduler() {
   if (!handshake_scheduler_) {
     handshake_scheduler_ = std::make_unique<HandshakeScheduler>(
-        loop_, [this](TimePoint now) { return server_ && server_->has_burst_backlog(now); });
+        loop_, [this](TimePoint now) { return server_ ? server_->get_handshake_share(now) : 1; });
   }
   return *handshake_scheduler_;
 }

@@ -59,7 +59,7 @@ class NodeHost : public NodeOutput {
   void attach_server(const Server& server) {
     set_server_hooks({std::bind_front(&Server::prefetch_connections, &server),
                       std::bind_front(&Server::get_next_exact_timeout, &server),
-                      std::bind_front(&Server::has_burst_backlog, &server)});
+                      std::bind_front(&Server::get_handshake_share, &server)});
   }
 
   // Runs `call`, which gives the node an input other than a datagram, then sends its output and updates its timer.
@@ -97,7 +97,7 @@ class NodeHost : public NodeOutput {
   struct ServerHooks {
     std::function<void(std::span<const Datagram>)> prefetch_connections;
     std::function<TimePoint()> get_next_exact_timeout;
-    std::function<bool(TimePoint)> has_burst_backlog;
+    std::function<double(TimePoint)> get_handshake_share;
   };
   void set_server_hooks(ServerHooks hooks);
 

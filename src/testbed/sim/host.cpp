@@ -17,6 +17,9 @@ NodeClockModel draw_clock(const World& world, NodeIndex index) {
   return {TimePoint{uptime + abs(profile.clock_offset)}, profile.clock_drift_ppm};
 }
 
+// Stands for QUIC's stateless reset or TCP's RST, with which a restarted seeder ends a session of its predecessor.
+constexpr ByteArray<1> kSessionReset{0xFF};
+
 }  // namespace
 
 Host::Host(ShardContext& context, NodeIndex index, TrueTime start_time)
@@ -34,7 +37,8 @@ Host::Host(ShardContext& context, NodeIndex index, TrueTime start_time)
       if (route == nullptr || !context.world.get_viewers().contains_node(node)) return {};
       const ViewerTransport transport = context.world.get_scenario().viewers[route->peer_group].transport;
       // A node's profile is rarely in the cache.
-      return {transport, transport == ViewerTransport::kNative ? 0 : context.world.get_node(node).link.loss_ratio};
+      if (transport == ViewerTransport::kNative) return {};
+      return {transport, context.world.get_node(node).link.loss_ratio, Duration{route->rtt_us}};
     };
     loop_ = std::make_unique<ServerLoop>(cpu, context.world.get_scenario().cpu_costs, now_,
                                          context.world.derive_seed(RandomPurpose::kCpu, index, 1), find_peer);
@@ -62,12 +66,20 @@ void Host::run_loop_step() {
   const ServerLoop::Step step = loop_->begin_step(now_);
   if (step == ServerLoop::Step::kReadDatagram) {
     SocketBuffer::Entry entry = loop_->read_datagram(now_, read_clock());
-    if (!loop_->defer_datagram(now_, entry)) pass_datagram(entry.get_datagram());
+    using enum TransportCostModel::Staleness;
+    const auto staleness =
+        loop_->get_transports().check_staleness(read_clock(), entry.header.source, entry.header.arrival_time);
+    if (staleness == kNeedsReset) {
+      const Burst reset{entry.header.source, {}, kSessionReset};
+      egress_.send_burst(loop_->charge_burst(now_, reset), port_, reset);
+    } else if (staleness == kNone && !loop_->defer_datagram(now_, entry)) {
+      pass_datagram(entry.get_datagram());
+    }
   }
   if (step != ServerLoop::Step::kRunTimers) return;
   while (action_time_ <= now_) run_due_action();
   if (timeout_time_ <= now_) run_due_timeouts();
-  if (loop_->has_waiting_handshake()) loop_->run_handshakes(now_, read_clock(), has_burst_backlog());
+  if (loop_->has_waiting_handshake()) loop_->run_handshakes(now_, read_clock(), get_handshake_share());
 }
 
 void Host::run_due_action() {
@@ -117,8 +129,12 @@ void Host::enqueue_datagram(Datagram datagram) {
 }
 
 void Host::pass_datagram(const Datagram& datagram) {
-  record_received(datagram);
-  node_->receive_datagram(read_clock(), datagram);
+  if (get_profile().role == NodeRole::kViewer && std::ranges::equal(datagram.payload, kSessionReset)) {
+    node_->receive_datagram(read_clock(), {.source = datagram.source});
+  } else {
+    record_received(datagram);
+    node_->receive_datagram(read_clock(), datagram);
+  }
   update_process_state();
 }
 

@@ -39,7 +39,7 @@ class Host : protected NodeOutput {
   // Called at the time given to set_action_time, or when a pause ends after it. The process is running.
   virtual void run_action() {}
   // As in Server. The process is running.
-  [[nodiscard]] virtual bool has_burst_backlog() const { return false; }
+  [[nodiscard]] virtual double get_handshake_share() const { return 1; }
 
   std::unique_ptr<Node> wrap_node(const NodeFactory& create_node, NodeOutput& output) const;
   void set_action_time(TrueTime time) { action_time_ = time; }

@@ -18,8 +18,8 @@ class SeederHost final : public Host {
   void record_event(const Event& event) override { recorder_->record_event(get_true_time(), event); }
   // Tells a seeder with a finite CPU how busy it is, as ServingThreads does.
   void run_action() override;
-  [[nodiscard]] bool has_burst_backlog() const override {
-    return seeder_ != nullptr && seeder_->get_server().has_burst_backlog(read_clock());
+  [[nodiscard]] double get_handshake_share() const override {
+    return seeder_ != nullptr ? seeder_->get_server().get_handshake_share(read_clock()) : 1;
   }
 
   std::optional<SeederRecorder> recorder_;

@@ -90,7 +90,7 @@ bool ServerLoop::defer_datagram(LinkTime now, SocketBuffer::Entry& entry) {
   return true;
 }
 
-void ServerLoop::run_handshakes(LinkTime now, TimePoint clock_reading, bool has_burst_backlog) {
+void ServerLoop::run_handshakes(LinkTime now, TimePoint clock_reading, double share) {
   const auto read_running_time = [&] { return std::chrono::floor<Duration>(cpu_.get_times(now).running); };
   const auto run_handshake = [&] {
     const std::optional<std::uint32_t> index = handshake_order_.find_first_index(TrafficClass::kUnauthenticated);
@@ -108,7 +108,7 @@ void ServerLoop::run_handshakes(LinkTime now, TimePoint clock_reading, bool has_
     enqueue_datagram(datagram);
     return true;
   };
-  handshake_budget_.run_handshakes(has_burst_backlog, read_running_time, run_handshake);
+  handshake_budget_.run_handshakes(share, read_running_time, run_handshake);
   counters_.handshake_time = handshake_budget_.get_total_time();
 }
 

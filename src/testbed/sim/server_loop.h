@@ -39,11 +39,12 @@ class ServerLoop {
   // Requires `now` >= get_next_step_time. kReadDatagram requires a call of read_datagram.
   Step begin_step(LinkTime now);
   SocketBuffer::Entry read_datagram(LinkTime now, TimePoint clock_reading);
+  [[nodiscard]] TransportCostModel& get_transports() { return transports_; }
   // Takes `entry` and returns true if its browser has no session yet. Its latest datagram is read again once it has.
   bool defer_datagram(LinkTime now, SocketBuffer::Entry& entry);
   [[nodiscard]] bool has_waiting_handshake() const { return !handshakes_.empty(); }
   // Follows the timers of kRunTimers.
-  void run_handshakes(LinkTime now, TimePoint clock_reading, bool has_burst_backlog);
+  void run_handshakes(LinkTime now, TimePoint clock_reading, double share);
   // Returns the time at which `burst` leaves.
   LinkTime charge_burst(LinkTime now, const Burst& burst);
 

@@ -8,6 +8,7 @@ namespace {
 
 // After which a seeder closes an unused session of either transport.
 constexpr LinkTime kSessionIdleTimeout = 30s;
+constexpr Duration kResetMargin = 5ms;  // For the server's own link.
 
 // Fitted to Chromium's QUIC and to Linux's TCP in journal/browser-benchmark.md.
 double compute_acks_per_packet(const PeerTransport& peer) {
@@ -29,6 +30,23 @@ double TransportCostModel::charge_received_datagram(LinkTime now, const Endpoint
   }
   LinkTime& receive_time = receive_times_.try_emplace(peer, -kLinkNever).first->second;
   return is_expired(std::exchange(receive_time, now)) ? costs->session_us : 0;
+}
+
+void TransportCostModel::close_sessions() {
+  for (const auto& entry : std::exchange(receive_times_, {})) reset_times_[entry.first] = kNever;
+}
+
+TransportCostModel::Staleness TransportCostModel::check_staleness(TimePoint now, const Endpoint& peer,
+                                                                  TimePoint arrival_time) {
+  const auto entry = reset_times_.find(peer);
+  if (entry == reset_times_.end()) return Staleness::kNone;
+  if (entry->second == kNever) {
+    entry->second = now;
+    return Staleness::kNeedsReset;
+  }
+  if (arrival_time < entry->second + find_peer_(peer).rtt + kResetMargin) return Staleness::kPrecedesReset;
+  reset_times_.erase(entry);
+  return Staleness::kNone;
 }
 
 double TransportCostModel::compute_send_cost_us(const Endpoint& peer, int datagram_count) const {
