@@ -50,9 +50,33 @@ Neither change suffices alone. [The bug's entry](bugs/restart-of-a-pool-of-brows
 - **Deferring handshakes whenever the scheduler reported a CPU backlog.** That state includes a late thread that waits for its cap. Its running time then does not advance, and a simulation never ended. Only bursts that can leave now defer a handshake.
 - **Calibrating the benchmark by the core's idle time.** Processes of the idle scheduling class made the core look full. It now reads the processes' running times.
 
+## One session at a time
+
+The seeder cannot tell a browser's first handshake from its fifth, so the browser must not send the fifth early. A first version would have inferred a restart from silence, but a link's outage and a site's loss look the same.
+Only the transport knows: a stateless reset or a RST ends the session. It now passes the viewer an empty datagram, and `ReconnectionPacer` decides for both transports and all browsers. The simulator sends such resets too.
+
+**Simulated**, 760 browsers on six seeders of 0.08 cores at 84%, a restart of 0.2 s, seeds 1 to 4:
+
+| change | skips | with a deadline over 5 s later |
+| --- | --- | --- |
+| none | 2,110, 2,037, 1,815, 2,024 | 1,440, 1,392, 1,211, 1,203 |
+| one session at a time (seed 1) | 2,097 | 1,154 |
+| the budget's quarter is exact, without the pacer | 1,676, 2,060, 1,985, 2,105 | 1,017, 1,363, 1,232, 1,416 |
+| both, with the first handshake begun at the reset | 670, 595, 654, 876 | 102, 83, 112, 58 |
+| and half of the thread for 2.5 s (kept) | 254, 112, 358, 468 | 20, 5, 10, 0 |
+| three quarters, until the load is steady | 853, 468, 249, 800 | 49, 3, 0, 1 |
+| half until the load is steady, for browsers without the pacer | 4,315, 1,757, 1,586, 6,270 | 3,669, 1,093, 848, 5,447 |
+
+The budget had given one slice to each batch of 64 bursts, which was far less than a quarter on a slow thread. The last row is why the larger share ends after 2.5 s: pages of 0.4.0 stay open.
+The first pacer waited for the probe budget, which stale sessions had used up, and `SessionRetention` then blocked its second attempt.
+
+**Real processes**, six seeders on one core, single runs: 2,883 skips of 1,379 browsers at 76% before; 153 of 1,246 at 82% with a quarter; none of 1,170 at 77% with half; and 59 of 1,043 with Firefox's profile at 82%.
+
+**Cost.** After a restart of a busy pool, a browser has one sender for about 4 s, and four after about 15 s.
+
 ## What stands in the way
 
-- Firefox and WebSocket start all handshakes at once. The browsers that are first in the queues get six sessions before the last get one. The page's rule for Chromium should apply to them too.
+- One handshake for each browser and the new process's start take about 2 s, in which a pool at 85% falls behind by that much. The browsers that are last in the queue then skip a segment.
 - `load` holds its latest datagram during a handshake, while the page probes when the session opens. It may therefore resume later than a page.
 - With 128 waiting handshakes, each further one costs two Retries of about 35 µs, since a browser's ClientHello has two packets.
 - There is no TLS resumption. It would save only the signature, about an eighth of a handshake.

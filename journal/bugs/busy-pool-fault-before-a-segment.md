@@ -60,3 +60,18 @@ After later fixes, the stall on a shared core had none on seeds 1 to 18, and is 
 
 Most violations that came and went with unrelated changes concerned the stream's last segment. After it all senders are silent, which passed for a stall, so each
 got one request in 600 ms. That throttle now ends with the final commit. `LongStallOnASharedCore` breaks `recovery` on 0 of 16 seeds instead of 1, in that segment. The cause was read from the code, not traced.
+
+## Lost requests in the last round
+
+Job traces of the remaining violations all showed a lost request for a range, whose repetition came late or was lost too, and then a last round with one copy of each request. Simulated, 600 viewers at 83%, seeds 1 to 21,
+before [the other fixes of that time](late-bursts-shrink-and-keep-the-pool-full.md):
+
+| change | stall of 1 s: failing seeds; skips of playing viewers | stall of 2 s: failing seeds; violations |
+| --- | --- | --- |
+| none | 7; 46 | 10; 47 |
+| two copies of each repeated request | 10; 32 | 14; 179 |
+| repeating a request whose part is not known to exist | 8; 43 | 9; 58 |
+| two copies in the last round (kept) | 3; 23 | 13; 68 |
+
+With those fixes, two stalls of 1.2 s failed on 4 of 14 seeds without that change, on none with it, and on 2 with copies in the last two rounds. A stall of 1 s still fails on 3 of 14, for one viewer or two.
+Every further copy costs CPU time while the pool has none, so it lengthens the backlog of all.

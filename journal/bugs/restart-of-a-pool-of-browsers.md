@@ -10,6 +10,8 @@ Found in simulation, and confirmed on real processes by an independent test (`po
 
 **Fix.** [Handshakes get the CPU time that media leaves](../handshake-priority.md), and `load` reconnects as the page does.
 
+Browsers now also [open one session at a time](../handshake-priority.md#one-session-at-a-time), which `ReconnectionPacerTest` shows. The following results precede that.
+
 **Results.** The real processes are those of `bench/browser_faults.py --faults restart --fault-time-s 19`, in alternating runs. Each side has its own `load`. The machine's speed varied, so the load before the fault is given.
 
 | case | before: skips (from 6 s on) | after |

@@ -19,6 +19,8 @@ shedding too, five did.
 
 ## Still open on a shared core
 
+[Later fixes](late-bursts-shrink-and-keep-the-pool-full.md) have removed most of the following.
+
 On otherwise idle cores at 82 to 91%, the script failed in all 15 valid runs. It counted 2 to 119 late skips with about 550 viewers.
 When the host was faster and carried about 1,050, it counted 16 to 956, the last of them 7 to 17 s after the trigger. With `--loss` it
 counted no skip at all. In simulated traces at 87%, the last viewers collect partial grants and refusals until 4 s after the CPU has returned,

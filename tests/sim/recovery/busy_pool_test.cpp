@@ -124,8 +124,7 @@ TEST(KnownIssueCpuShortageTest, RestartCostsSomeBrowsersOverTwoSegments) {
 
 class CpuShortageTest : public testing::TestWithParam<int> {};
 
-// Expected failure, but not a strict one: up to 1% of the viewers also skip the first of those segments.
-TEST_P(CpuShortageTest, KnownIssueShedViewersPlayEachSegmentThatBeginsOverASecondAfterItsEnd) {
+TEST_P(CpuShortageTest, ShedViewersPlayEachSegmentThatBeginsOverASecondAfterItsEnd) {
   const SimulationResult result = simulate_scenario("seed = " + std::to_string(GetParam()) + R"(
       duration_s = 18
       seeders = [{name = "edge", count = 6, upload_cap_mbps = 2e4, cpu_cores = 0.05, receive_buffer_datagrams = 1000}]
@@ -134,13 +133,8 @@ TEST_P(CpuShortageTest, KnownIssueShedViewersPlayEachSegmentThatBeginsOverASecon
   EXPECT_TRUE(check_report(result.report));
   EXPECT_GT(result.report.total.skipped_segments, 0);
   constexpr int kLastExemptDeadlineS = 14 + 1 + 4;
-  for (std::size_t second = kLastExemptDeadlineS + 2; second < result.report.skips_by_second.size(); ++second)
+  for (std::size_t second = kLastExemptDeadlineS + 1; second < result.report.skips_by_second.size(); ++second)
     EXPECT_EQ(result.report.skips_by_second[second], 0) << second;
-  const auto& skip_counts = result.report.skips_by_second;
-  const std::int64_t skip_count =
-      skip_counts.size() > kLastExemptDeadlineS + 1 ? skip_counts[kLastExemptDeadlineS + 1] : 0;
-  ASSERT_LE(skip_count, 880 / 100);
-  if (skip_count > 0) GTEST_SKIP() << "expected failure: " << skip_count << " skips";
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CpuShortageTest, testing::Range(1, 9));
