@@ -18,6 +18,10 @@ struct TcpSendState {
   Duration idle_duration{};  // Since data was last sent.
   Duration min_rtt{};
   std::uint64_t acknowledged_size = 0;  // Payload, since the start.
+  Duration smoothed_rtt{};              // Without retransmissions, so its excess over `min_rtt` is a queue.
+  DataRate pacing_rate;
+  DataSize congestion_window_size;
+  bool is_in_recovery = false;
 };
 
 // The sums over the TCP connections of one token.
@@ -58,6 +62,7 @@ class TcpAccount {
   // Returns the IP bytes that the pacer has not been charged for: headers, retransmissions and handshakes.
   DataSize take_unpaced_size();
 
+  [[nodiscard]] const TcpSendState& get_state() const { return state_; }
   // The IP bytes that may still be sent, as of the latest state.
   [[nodiscard]] DataSize get_queued_size() const { return queued_size_; }
   // The part of the cap that a rate takes on this connection beyond itself, as a multiple of that rate.

@@ -13,6 +13,9 @@ namespace {
 constexpr std::size_t kMaxHeaderSize = 32'768;
 constexpr int kMaxPingCount = 64;
 constexpr std::size_t kInlinedDatagramCount = kPacketsPerPart + 1;
+// A browser delivers only whole messages, so each is one TLS record, with its frame's header. A viewer then gets the
+// packets that precede a loss, and their arrival time.
+constexpr std::size_t kMaxSentMessageSize = kMaxTlsContentSize - 4;
 
 // RFC 6455, Section 7.4.
 constexpr std::uint16_t kNormalClosureCode = 1000;
@@ -110,7 +113,15 @@ void WebSocketStream::receive_upgrade(MutableByteView& data, OutputBuffer& outpu
 void WebSocketStream::send_datagrams(std::span<const ByteView> datagrams, OutputBuffer& output) {
   absl::InlinedVector<ByteArray<kDatagramPrefixSize>, kInlinedDatagramCount> prefixes(datagrams.size());
   absl::InlinedVector<ByteView, 2 * kInlinedDatagramCount + 1> pieces(1);
+  std::size_t message_size = 0;
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
+    const std::size_t size = kDatagramPrefixSize + datagrams[index].size();
+    if (message_size > 0 && message_size + size > kMaxSentMessageSize) {
+      send_frame(Opcode::kBinary, pieces, output);
+      pieces.assign(1, ByteView{});
+      message_size = 0;
+    }
+    message_size += size;
     write_big_endian(datagrams[index].size(), prefixes[index]);
     pieces.push_back(prefixes[index]);
     pieces.push_back(datagrams[index]);

@@ -6,6 +6,20 @@
 #include "fetch/reliable/reliable_selection.h"
 
 namespace braidcast {
+namespace {
+
+// From the first packet of the burst that the newest Status ends until `now`, or 0 if that is unknown. A queue delays
+// that packet as much as the Status. The sender's pacing and the burst's retransmissions delay only the Status.
+Duration measure_burst_duration(TimePoint now, const Path& path) {
+  const Status& status = path.get_status();
+  if (status.burst_job_count == 0 || status.sent_jobs.empty()) return 0ms;
+  const auto job = std::ranges::find(path.get_jobs(), status.sent_jobs.front(), &PendingJob::id);
+  const bool is_within_burst = job != path.get_jobs().end() && job->received != 0 && !job->is_ambiguous &&
+                               std::popcount(job->packets) <= status.burst_packet_count;
+  return is_within_burst ? now - job->first_arrival_time : 0ms;
+}
+
+}  // namespace
 
 TimePoint find_due_time(const FetchState& state, const Path& path, const PendingJob& job) {
   if (job.part_index == kCommitPartIndex) return kNever;
@@ -40,7 +54,7 @@ void ReliableJobMonitor::update_estimates(TimePoint now, std::uint64_t packet_co
 void ReliableJobMonitor::add_status(TimePoint now, Path& path) {
   const std::optional<Duration> rtt = path.find_rtt_sample(now);
   if (!rtt) return;
-  window_.add_rtt(now, *rtt, find_base_rtt(get_state()));
+  window_.add_rtt(now, *rtt - measure_burst_duration(now, path), find_base_rtt(get_state()));
   PathEstimates& estimates = path.get_estimates();
   estimates.add_rtt(std::min(*rtt, std::max(estimates.get_base_rtt() * 5 / 4, window_.get_min_rtt())));
 }

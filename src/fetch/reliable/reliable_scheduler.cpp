@@ -18,6 +18,8 @@ constexpr Duration kMaxSendDelay = 60ms;
 constexpr Duration kMinSendDelay = 2ms;  // A sender takes a small job without a send delay for a repair.
 constexpr int kWindowRangeCount = 8;     // On a limited link, so that no slow connection holds much of the window.
 constexpr int kMinRangeSize = 8;
+// Until the viewer plays, so that its first segment loads all connections evenly.
+constexpr int kInitialRangeSize = kPacketsPerPart / 2;
 constexpr Duration kMaxHoldDuration = 500ms;  // After a segment's end; about two retransmission timeouts.
 // Of the stream's rate: what a link that is not the limit is presumed to carry, whatever it was asked for.
 constexpr double kMinUnlimitedRateFactor = 1.3;
@@ -31,6 +33,15 @@ double estimate_queue_length(TimePoint now, const FetchState& state, const Path&
   int packet_count = 0;
   for (const PendingJob& job : path.get_jobs()) packet_count += std::popcount(job.packets & ~job.received);
   return packet_count + state.subscription.profile.get_rate() * kSilenceRateFraction * silence / kMaxIpPacketSize;
+}
+
+// A new connection is in TCP's slow start, and its jobs cannot move to the connections that open a moment later. It
+// therefore takes one part, and two more packets for each that it has delivered.
+bool has_slow_start_capacity(const SenderRate& sender) {
+  double capacity = kPacketsPerPart + 2 * sender.path->get_estimates().get_long_term_loss().get_packet_count();
+  for (const PendingJob& job : sender.path->get_jobs())
+    capacity += 2 * std::popcount(job.received) - std::popcount(job.packets & ~job.received);
+  return capacity >= kInitialRangeSize;
 }
 
 // Retransmissions also fill the window, and delay every long message as a queue does. But only a link that is the limit
@@ -68,9 +79,8 @@ SegmentForecasts ReliableScheduler::select_segments(TimePoint now, const RateAll
   DataRate link_rate = state_.delivery.get_rate(state_.shortest_rtt);
   // Below the window, the connections deliver only what they were asked for.
   if (!state_.window.is_link_limited()) link_rate = std::max(link_rate, stream_rate * kMinUnlimitedRateFactor);
-  // A full window alone shows no slow link, since a retransmission fills it at any rate.
-  const bool is_congested =
-      state_.window.is_link_limited() && link_rate < stream_rate * 1.5 && link_rate <= granted_rate;
+  // The reason `congestion` says that the link is slower than the stream, which takes both a queue and such a rate.
+  const bool is_congested = state_.window.is_link_limited() && link_rate < stream_rate && link_rate <= granted_rate;
   const SkipReason reason = state_.is_host_overloaded() ? SkipReason::kLate
                             : is_congested              ? SkipReason::kCongestion
                                                         : SkipReason::kIncomplete;
@@ -159,11 +169,13 @@ PacketMask ReliableScheduler::assign_job(TimePoint now, PendingJob job, PacketMa
                                          const RateAllocation& senders) {
   const int range_size = state_.window.is_link_limited()
                              ? std::max(compute_window_size(now, state_) / kWindowRangeCount, kMinRangeSize)
-                             : kPacketsPerPart;
+                         : state_.subscription.has_played ? kPacketsPerPart
+                                                          : kInitialRangeSize;
   const auto get_queue_length = [&](const SenderRate& sender) {
     return estimate_queue_length(now, state_, *sender.path);
   };
-  RateAllocation candidates = senders;
+  RateAllocation candidates;
+  std::ranges::copy_if(senders, std::back_inserter(candidates), has_slow_start_capacity);
   std::ranges::stable_sort(candidates, {}, get_queue_length);
   // The senders with the shortest queues take turns. Those with longer ones join only if the limits of the first
   // refuse.

@@ -15,9 +15,18 @@ namespace {
 constexpr int kSendBufferSize = 212'992;
 // The retransmission timer doubles during an outage, so a client then resumes sooner with a new connection.
 constexpr int kAcknowledgementTimeoutMs = 8000;
+constexpr std::string_view kBbr = "bbr";
+constexpr socklen_t kMaxAlgorithmNameSize = 16;
+// TCP_RTO_MAX_MS and its least value. Linux before 6.15 rejects the option.
+constexpr int kTcpRtoMaxOption = 44;
+constexpr Duration kMinRtoLimit = 1s;
 
 void set_option(int descriptor, int level, int name, int value) {
   setsockopt(descriptor, level, name, &value, sizeof value);
+}
+
+bool select_congestion_control(int descriptor, std::string_view name) {
+  return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
 }
 
 FileDescriptor open_tcp_socket(int family) {
@@ -48,8 +57,7 @@ FileDescriptor open_tcp_listener(const Endpoint& local_endpoint, bool shares_por
   set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, shares_port ? 1 : 0);
   set_option(descriptor, SOL_SOCKET, SO_SNDBUF, kSendBufferSize);
-  constexpr std::string_view kAlgorithm = "bbr";
-  if (setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size()) != 0 && !shares_port) {
+  if (!select_congestion_control(descriptor, kBbr) && !shares_port) {
     log_warning(
         "cannot use BBR ({}), so WebSocket viewers with 2% loss will skip; load the module tcp_bbr, and add bbr to "
         "net.ipv4.tcp_allowed_congestion_control",
@@ -94,7 +102,22 @@ TcpSendState read_tcp_send_state(int descriptor, bool is_ipv4) {
           .ip_size_ratio = ratio,
           .idle_duration = 1ms * info.tcpi_last_data_sent,
           .min_rtt = Duration{info.tcpi_min_rtt},
-          .acknowledged_size = info.tcpi_bytes_acked};
+          .acknowledged_size = info.tcpi_bytes_acked,
+          .smoothed_rtt = Duration{info.tcpi_rtt},
+          .pacing_rate = {static_cast<double>(info.tcpi_pacing_rate)},
+          .congestion_window_size = {std::int64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss},
+          .is_in_recovery = info.tcpi_ca_state > TCP_CA_Disorder};
+}
+
+void restart_bbr(int descriptor, Duration min_rtt) {
+  std::array<char, kMaxAlgorithmNameSize + 1> name{};
+  socklen_t size = kMaxAlgorithmNameSize;
+  if (getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) != 0 || name.data() != kBbr) return;
+  // Selecting the present algorithm has no effect.
+  select_congestion_control(descriptor, "reno");
+  select_congestion_control(descriptor, kBbr);
+  // TCP_THIN_LINEAR_TIMEOUTS does not apply in a startup.
+  set_option(descriptor, IPPROTO_TCP, kTcpRtoMaxOption, static_cast<int>(std::max(kMinRtoLimit, 3 * min_rtt) / 1ms));
 }
 
 bool has_peer_closed(int descriptor) {

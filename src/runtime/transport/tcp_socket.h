@@ -13,6 +13,8 @@ FileDescriptor open_tcp_listener(const Endpoint& local_endpoint, bool shares_por
 FileDescriptor connect_tcp_socket(Endpoint local_endpoint, const Endpoint& remote_endpoint);
 
 TcpSendState read_tcp_send_state(int descriptor, bool is_ipv4);
+// Returns BBR to its startup, with the present congestion window. Has no effect on another algorithm.
+void restart_bbr(int descriptor, Duration min_rtt);
 // Whether the peer has closed or reset the connection, even if some of its bytes are unread.
 bool has_peer_closed(int descriptor);
 

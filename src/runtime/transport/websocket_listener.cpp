@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "runtime/address/socket_address.h"
+#include "runtime/transport/bbr_restart_policy.h"
 #include "runtime/transport/tcp_socket.h"
 #include "runtime/transport/websocket_connection.h"
 #include "serve/server.h"
@@ -89,11 +90,15 @@ class WebSocketListener::Session final : public WebSocketConnection {
 
   void send_burst(const Burst& burst) {
     if (!is_open() || (burst.selections.empty() && !admit_message())) return;
+    int packet_count = 0;
+    for (const PacketSelection& selection : burst.selections) packet_count += std::popcount(selection.packets);
+    // For media, poll_writable has just read the state.
+    if (packet_count > 0 &&
+        restart_policy_.check_burst(read_clock(), account_.get_state(), kMaxIpPacketSize * packet_count))
+      restart_bbr(get_descriptor(), account_.get_state().min_rtt);
     const std::size_t size = send_message(burst);
     if (is_closed()) return;
     // The server has charged the size of the same datagrams over UDP.
-    int packet_count = 0;
-    for (const PacketSelection& selection : burst.selections) packet_count += std::popcount(selection.packets);
     record_output(size, compute_ip_size(burst, packet_count));
     get_output().pace_reliable_overhead(take_unpaced_size());
   }
@@ -311,6 +316,7 @@ class WebSocketListener::Session final : public WebSocketConnection {
   DataSize uncounted_input_size_;
   std::size_t unsent_size_ = 0;  // An upper bound.
   TcpAccount account_;
+  BbrRestartPolicy restart_policy_;
   ConnectionId granted_id_ = 0;
   DataRate reserved_rate_;
   std::vector<ConnectionId> waiting_connections_;

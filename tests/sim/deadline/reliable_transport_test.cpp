@@ -143,9 +143,7 @@ TEST(ReliableTransportTest, LongerRoundTripCostsNoSegment) {
 TEST(ReliableTransportTest, LongerRoundTripOfALossyLinkDoesNotPassForAQueue) {
   const double played_ratio =
       measure_played_ratio({.loss_ratio = 0.1, .rtt = 300ms}, TcpLinkProfile{.loss_ratio = 0.1, .rtt = 20ms});
-  EXPECT_GT(played_ratio, 0.85);
-  // Expected failure: the change still costs segments, which it does not over UDP.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_ratio, 1), "played_ratio");
+  EXPECT_GT(played_ratio, 0.98);
 }
 
 TEST(ReliableTransportTest, FollowsALinkThatSlowsDownOrRecovers) {

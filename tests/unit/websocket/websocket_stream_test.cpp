@@ -16,12 +16,28 @@ TEST(WebSocketStreamTest, CarriesDatagramsInBothDirectionsWithAndWithoutTls) {
   for (const int version : {0, TLS1_2_VERSION, TLS1_3_VERSION}) {
     WebSocketPair pair(version != 0 ? credentials.load_server() : nullptr, credentials.load_client(version));
     pair.complete_handshake();
-    const std::vector<Bytes> datagrams(60, Bytes(1184, 7));  // Several records, and a 64-bit frame size.
+    const std::vector<Bytes> datagrams(60, Bytes(1184, 7));  // Several records.
     for (WebSocketPair::Side* side : {&pair.client, &pair.server}) {
       side->stream.send_datagrams(std::vector<ByteView>(datagrams.begin(), datagrams.end()), side->output);
       EXPECT_EQ(pair.deliver_output(*side), datagrams);
     }
   }
+}
+
+// A browser would otherwise deliver none of a burst until its last retransmission.
+TEST(WebSocketStreamTest, EachMessageFitsOneTlsRecord) {
+  WebSocketPair pair(nullptr, nullptr);
+  pair.complete_handshake();
+  const Bytes datagram(1184, 7);
+  pair.server.stream.send_datagrams(std::vector<ByteView>(64, datagram), pair.server.output);
+  std::vector<std::size_t> datagram_counts;
+  for (ByteView bytes = pair.server.output.take_bytes(); !bytes.empty();) {
+    const ByteView header = take_prefix(bytes, 4);
+    ASSERT_THAT(header, testing::ElementsAre(0x82, 126, testing::_, testing::_));
+    const ByteView payload = take_prefix(bytes, header[2] * 256 + header[3]);
+    datagram_counts.push_back(payload.size() / (kDatagramPrefixSize + datagram.size()));
+  }
+  EXPECT_THAT(datagram_counts, testing::ElementsAre(13, 13, 13, 13, 12));
 }
 
 TEST(WebSocketStreamTest, ClientRefusesAnUntrustedCertificateAndAnotherName) {
