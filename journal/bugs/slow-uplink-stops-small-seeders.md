@@ -38,7 +38,35 @@ A congestion of 2.3 s costs nothing in any of these pools.
 delays a commit by a round trip or two. Pools near the stream's rate lose up to two more segments to a congestion of 6 s that leaves two copies.
 
 **Open.** The high counts in the table, which have one or two feeds. A fed seeder gets the whole stream, and all of its peers ask it for
-each part at once. Small seeders would have to get different parts from the publisher, which was not attempted.
+each part at once. The next section has an attempt.
 `SlowNodeTest.KnownIssueUplinkForOneCopyStopsAPoolWithCapsNearTheStreamRate` shows it.
 
-**Tests.** `SlowNodeTest`, `DeliveryMeterTest`.
+## An uplink for one copy
+
+`slow_uplink_to_small_seeders_costs_most_segments` has eight seeders of 6 Mbit/s and 100 ms, and a publisher with a cap of 7 Mbit/s.
+
+**A bug on the way.** The only fed seeder itself was up to 1.5 s late. It kept eight standing jobs ahead of the newest part, so it asked for 14 parts of a segment that has seven. Those count toward
+the publisher's cap, which they exceeded below 2.3 times the stream's rate. At such a cap, only the likely parts now get standing jobs. With six seeders of 100 Mbit/s, the median commit delay falls from 981 to 124 ms.
+
+**The attempt, which is not kept.** While one or two seeders are fed, the others fetched live segments as backfill. Rendezvous hashing gave each part to one seeder as a first copy, and the others
+asked the fed seeder only at a lower priority. Played segments of 30, simulated with one viewer unless stated:
+
+| seeders, cap, round trip | publisher's Mbit/s | before | likely parts only (kept) | and ranked parts | and a required second copy | ranked parts, with copied ones not from the fed seeder |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8, 6, 100 ms | cap of 7 | 2 | 1 | 8 | 3 | 3 |
+| 8, 6, 10 ms | cap of 7 | 17 | 20 | 27 | 24 | 23 |
+| 12, 10, 100 ms | cap of 7 | 12 | 17 | 28 | 25 | 25 |
+| 12, 25, 150 ms | cap of 7 | 18 | 30 | 25 | 26 | 25 |
+| 12, 10, 40 ms, 8 viewers | cap of 7 | 16 | 20 | 16 | 15 | 21 |
+| 12, 7, 10 ms | link of 6 | 10 | 10 | 5 | 23 | 24 |
+| 12, 25, 150 ms | link of 6 | 13 | 13 | 19 | 24 | 20 |
+| 12, 4, 10 ms | link of 12 | 5 | 5 | 8 | 5 | 5 |
+
+Ranked parts help an idle pool, but repair no case. In four pools with 20 to 40 viewers that had played 25 to 29 segments, they gained nothing on two seeds, and raised the median commit delay by up to 0.7 s:
+a backfill job has no reservation, so viewers precede it. Jobs that move later, asking only the first two or three ranks, and never replacing the fed seeder gained nothing.
+
+**What stands in the way.** The script's pool must spend 72% of its caps on copies and the viewer, and the fed seeder can send each part 1.4 times. A cancellation takes longer than a part does to send, so it sends
+duplicates. Without any viewer, its first peer had most segments 1.5 to 2.5 s after their end. The next attempt should let the publisher send different parts to different seeders. Its stall
+detection, its uplink measurement and the seeders of 0.4.0 all assume that a fed seeder gets every part.
+
+**Tests.** `SlowNodeTest.PublisherWithACapForOneCopyCommitsWithoutDelay`, `SlowNodeTest`, `DeliveryMeterTest`.

@@ -28,10 +28,16 @@ bool is_window_full(const FetchState& state, const Path& path) {
          kMaxIpPacketSize * packet_count >= state.subscription.profile.get_rate() * kPeerRateFactor * path.get_rtt();
 }
 
-// Several short segments have standing jobs at once, so each gets only as many as it is likely to have parts.
-int count_standing_parts(const StreamProfile& profile) {
-  if (2 * profile.get_segment_duration() >= kDefaultSegmentDuration) return kStandingPartCount;
-  return std::min(profile.get_high_packet_count() / kPacketsPerPart + 2, kStandingPartCount);
+// How many parts from `first_index` on get standing jobs. Each counts toward the origin's cap, even if its part never
+// exists, so a small cap or a short segment gets jobs only for the parts that are likely.
+int count_standing_parts(const StreamProfile& profile, const Path& origin, int first_index) {
+  const int likely_count = (profile.get_high_packet_count() - 1) / kPacketsPerPart + 1;
+  const int count = 2 * profile.get_segment_duration() >= kDefaultSegmentDuration
+                        ? kStandingPartCount
+                        : std::min(likely_count + 1, kStandingPartCount);
+  const DataSize max_requested_size = kMaxIpPacketSize * kPacketsPerPart * (likely_count + count);
+  if (max_requested_size * 2 < origin.get_upload_cap() * profile.get_segment_duration()) return count;
+  return std::clamp(likely_count - first_index, 1, count);
 }
 
 }  // namespace
@@ -76,7 +82,7 @@ void LiveScheduler::request_standing_jobs(TimePoint now, const Path& origin, con
     return index < std::ssize(download.get_parts()) && download.get_parts()[index].pending != 0;
   };
   const int first_index = download.get_known_part_count();
-  const int part_count = count_standing_parts(state_.subscription.profile);
+  const int part_count = count_standing_parts(state_.subscription.profile, origin, first_index);
   // Extends in steps, so that most parts cost no request of their own.
   if (is_pending(std::min(first_index + part_count / 4, kMaxPartCount - 1))) return;
   for (int index = first_index; index < std::min(first_index + part_count, kMaxPartCount); ++index) {

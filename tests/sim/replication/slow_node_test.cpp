@@ -133,6 +133,20 @@ TEST(SlowNodeTest, UplinkForOneCopySustainsTheStream) {
   expect_continued_playback(simulate_small_seeders(/*cap_mbps=*/25, /*uplink_mbps=*/6), 10);
 }
 
+// Eight standing jobs beyond a segment's seven parts would ask for more than this cap.
+TEST(SlowNodeTest, PublisherWithACapForOneCopyCommitsWithoutDelay) {
+  World world(parse_scenario(R"(duration_s = 20
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 100, rtt_ms = 10}])"));
+  const_cast<NodeProfile&>(world.get_node(0)).upload_cap = DataRate::from_mbps(7);  // Scenarios have no key for it.
+  int timely_count = 0;
+  const auto count_timely_commit = [&](const NodeEvent& event) {
+    const auto* published = std::get_if<PublishedEvent>(&event.event);
+    timely_count += published != nullptr && published->commit.commit_delay < 300ms;
+  };
+  EXPECT_TRUE(check_report(run_simulation(world, {.handle_event = count_timely_commit})));
+  EXPECT_GE(timely_count, 18);
+}
+
 SimulationResult simulate_deep_queue(int queue_ms, double uplink_mbps) {
   return simulate_scenario(fmt::format(R"(duration_s = 36
       publisher = {{queue_ms = {}}}
