@@ -31,4 +31,13 @@ In six of the nine, the last first copy alone arrives after 2 s. With a sole hol
 None was kept. In seeds 1 to 60 of `--ranges repeated`, 17 scenarios break `replication`, and 15 in version 0.2.0. With ten other seeds each,
 the two additional scenarios fail in the same eight runs in both versions, so they are at the limit in both.
 
-**Test.** `KnownIssueTest.RestorationThatNeedsMostOfTheLinkIsLate`.
+## Trains to failed members
+
+A trace of the holder's bursts in the scenario of `restoration_takes_over_two_seconds` showed no duplicate, and a full link except for two pauses of 30 ms. Without a publisher, failed seeders stay
+members. The holder sent its packet trains to them, and [paused its media](probes-paused-a-restoration.md) after each lost one. In a restoration, trains now go to the seeders that answer.
+On eight simulated seeds, the mean time to the last copy fell from 2,107 to 2,060 ms, and the longest from 2,236 to 2,137 ms.
+
+**What stands in the way.** The 28 segments are 12,186 packets, which take 1.74 s of a cap of 70 Mbit/s. The first packet leaves about 0.2 s after the restart, after a probe, its challenge, the request and a
+handshake at a round trip of 40 ms. Forwarding the last part takes about 0.1 s. Even if the first two round trips were saved, this cap would leave about 2% to spare, and 59 Mbit/s suffices only without any round trip.
+
+**Tests.** `RestorationTest.FailedMembersDoNotPauseTheHolder`, and the expected failure `KnownIssueTest.RestorationThatNeedsMostOfTheLinkIsLate`.

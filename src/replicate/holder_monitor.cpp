@@ -145,6 +145,13 @@ std::vector<const ReplicationRequest*> HolderMonitor::find_replication_requests(
   return replication_requests;
 }
 
+std::vector<MemberRecord> HolderMonitor::list_restoration_peers() const {
+  if (under_replicated_segments_.is_empty()) return {};
+  std::vector<MemberRecord> peers(contacts_.size());
+  std::ranges::transform(contacts_, peers.begin(), &Contact::record);
+  return peers;
+}
+
 bool HolderMonitor::is_missing_from_peers(TimePoint now, SegmentNumber segment) const {
   bool has_answer = false;
   for (const Contact& contact : contacts_) {

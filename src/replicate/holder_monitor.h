@@ -50,6 +50,8 @@ class HolderMonitor {
 
   // The current replication requests to segments that this seeder lacks, those with the most segments first.
   [[nodiscard]] std::vector<const ReplicationRequest*> find_replication_requests(TimePoint now) const;
+  // The seeders that answer, while any of its segments lacks holders.
+  [[nodiscard]] std::vector<MemberRecord> list_restoration_peers() const;
   [[nodiscard]] bool has_contacts() const { return !contacts_.empty(); }
   // Whether some peers answer, and none of them holds `segment`.
   [[nodiscard]] bool is_missing_from_peers(TimePoint now, SegmentNumber segment) const;

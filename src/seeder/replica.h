@@ -107,6 +107,7 @@ class Replica : private FetchObserver {
   [[nodiscard]] const std::shared_ptr<const std::vector<MemberRecord>>& get_members() const {
     return members_.get_members();
   }
+  [[nodiscard]] std::vector<MemberRecord> list_restoration_peers() const { return monitor_.list_restoration_peers(); }
   [[nodiscard]] SegmentNumber get_highest_segment() const {
     return std::max(position_.next_segment, position_.earlier_segment);
   }

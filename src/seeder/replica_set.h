@@ -37,6 +37,13 @@ class ReplicaSet {
   [[nodiscard]] Replica* find_due_replica(TimePoint now) const {
     return get_next_timeout() > now ? nullptr : replicas_[timeouts_.get_first_index()].get();
   }
+  // Those of the first replica that can restore its holders.
+  [[nodiscard]] std::vector<MemberRecord> list_restoration_peers() const {
+    for (const auto& replica : replicas_) {
+      if (auto peers = replica->list_restoration_peers(); std::ssize(peers) >= kMinHolderCount - 1) return peers;
+    }
+    return {};
+  }
   [[nodiscard]] TimePoint get_next_timeout() const { return timeouts_.get_first_time(); }
   [[nodiscard]] std::span<const std::unique_ptr<Replica>> get_replicas() const { return replicas_; }
 

@@ -151,7 +151,9 @@ void Seeder::process_timeouts(TimePoint now) {
     finish_drain(now);
   }
   if (now >= prober_.get_next_timeout()) {
-    prober_.send_train(now, *neighbors_, own_endpoint_,
+    // In a restoration most members have failed, and the trains that they lose would pause the copies.
+    const std::vector<MemberRecord> restoration_peers = replicas_.list_restoration_peers();
+    prober_.send_train(now, restoration_peers.empty() ? *neighbors_ : restoration_peers, own_endpoint_,
                        server_.get_replication_backlog(now) != ReplicationBacklog::kNone);
   }
   while (Replica* replica = replicas_.find_due_replica(now)) {

@@ -31,6 +31,37 @@ TEST(RestorationTest, EachByteLeavesASoleHolderOnce) {
   }
 }
 
+// Records the times of its bursts of media.
+class BurstRecorder : public WrappedNode {
+ public:
+  BurstRecorder(const NodeContext& context, NodeOutput& output, std::vector<TrueTime>* times)
+      : WrappedNode(context, output), times_(times) {}
+
+  void send_burst(const Burst& burst) override {
+    if (!burst.selections.empty()) times_->push_back(get_true_time());
+    WrappedNode::send_burst(burst);
+  }
+
+ private:
+  std::vector<TrueTime>* times_;
+};
+
+// Without a publisher they stay members. Each packet train that they lost would pause the holder's media for 30 ms.
+TEST(RestorationTest, FailedMembersDoNotPauseTheHolder) {
+  Scenario scenario = make_sole_holder_scenario(80, 2, 80);
+  scenario.seeders.push_back({.name = "failed", .count = 8, .upload_cap_mbps = {80}});
+  scenario.faults.push_back(make_fault(31.7, FaultAction::kKill, "failed", std::nullopt, 8));
+  scenario.faults[1].at_s = 31.7;
+  scenario.faults[1].duration_s = 0.1;
+  std::vector<TrueTime> times;
+  EXPECT_TRUE(
+      check_report(simulate_scenario(scenario, {.wrap_node = wrap_group<BurstRecorder>("holder", &times)}).report));
+  std::erase_if(times, [](TrueTime time) { return time < 32'200ms || time > 33'200ms; });
+  ASSERT_GT(times.size(), 100U);
+  for (std::size_t index = 1; index < times.size(); ++index)
+    EXPECT_LT((times[index] - times[index - 1]) / 1ms, 25) << "at " << to_seconds(times[index]) << " s";
+}
+
 // The holders answer the restarted seeders in different orders, and can send the window only once between them.
 TEST(RestorationTest, TwoHoldersFeedOneGroup) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
