@@ -9,7 +9,7 @@ Version 0.3.0 had 24 recorded bugs that break a promise of time or stop a viewer
 | A live delay of 2 or 3 s, narrow links, and a slow stream on one | Open | [Too few repair rounds](bugs/recovery-with-few-rounds.md). |
 | Small caps | Reduced | A site's loss with caps of 25 Mbit/s [is fixed](site-loss.md#small-caps). With caps of 1 Mbit/s, eight senders deliver about 6 Mbit/s, which successive large segments need too. Attempting segments without a reserve for repairs raised the skips of eight seeds from 109 to 237. |
 | Most seeders' uplinks fall | Open | [Reduced earlier](bugs/recovery-with-few-rounds.md). Not attempted. |
-| A half-isolated pool restarts | Open | Traced: the viewers take 73% of the caps, and each seeder that a peer feeds another 0.9%. The traced viewer's senders stayed at 92 to 98% with queues of up to 1.4 s. No change was tried. |
+| A half-isolated pool restarts | Open | Traced: the viewers take 73% of the caps, and each seeder that a peer feeds another 0.9%. The traced viewer's senders stayed at 92 to 98% with queues of up to 1.4 s. [Its `replication` violations are reduced](bugs/draining-seeders-formed-the-quorum.md). |
 | A second failure in a split; late reports in splits | Open | Not attempted. |
 | A busy pool stalls or restarts | Reduced | [Nine fixes and six failures](bugs/busy-pool-fault-before-a-segment.md), and [two more fixes](bugs/cpu-backlog-taken-for-a-slow-link.md). |
 | The same with browsers | Reduced | Four handshakes cost 3.4 s of a viewer's traffic, so a pool at 80% does nothing else for 2.7 s. Simulated at 89%, the handshakes also delayed replication, and a segment was never published. Fewer spares change nothing there: 3,123 violations against 3,102. [Browsers now open no further sessions](site-loss.md#a-restart-of-a-pool-with-browsers), which saves a third of the skips. |

@@ -87,16 +87,22 @@ bool SeederRegistry::has_quorum(TimePoint now, SegmentNumber epoch, SegmentNumbe
   if (count_holders(epoch, segment) < quorum) return false;
   absl::flat_hash_map<SiteId, int> holder_counts;
   absl::flat_hash_map<SiteId, int> expected_counts;
+  int staying_count = 0;
+  int staying_holder_count = 0;
   for (const auto& [source, registration] : registrations_) {
     // Only voters acknowledge at once. A silence of all seeders says nothing about one site.
     const bool is_responsive = is_regaining_contact() ? !registration.heartbeat.is_leaving
                                                       : registration.is_live && !registration.is_route_silent(now);
     const bool is_holder = registration.holds_segment(epoch, segment);
+    staying_count += registration.is_live && !registration.heartbeat.is_draining;
+    staying_holder_count += is_holder && !registration.heartbeat.is_draining;
     if (is_holder) ++holder_counts[registration.get_site()];
     if (is_holder ||
         (is_responsive && registration.heartbeat_interval == kFastHeartbeatInterval && !registration.is_lagging()))
       ++expected_counts[registration.get_site()];
   }
+  // The copies of draining seeders are about to be lost.
+  if (staying_holder_count < std::min(staying_count, kMinHolderCount)) return false;
   const auto sum_counts = [](const auto& counts, int limit) {
     int sum = 0;
     for (const auto& [site, count] : counts) sum += std::min(count, limit);

@@ -51,6 +51,16 @@ TEST_F(PublisherTest, SilentSeederIsTheSpareForAWholeWindow) {
   EXPECT_EQ(publisher_.get_statistics().quorum, 3);
 }
 
+TEST_F(PublisherTest, WaitsForThreeHoldersThatAreNotDraining) {
+  start_pool(8);
+  for (std::size_t index = 0; index < 4; ++index) seeders_[index].is_draining = true;
+  const SegmentNumber segment = ingest_segment();
+  for (std::size_t index = 0; index < 6; ++index) acknowledge_segment(index, segment);
+  EXPECT_THAT(get_published(), IsEmpty());
+  acknowledge_segment(6, segment);
+  EXPECT_THAT(get_published(), SizeIs(1));
+}
+
 TEST_F(PublisherTest, OutageOfItsOwnLinkDoesNotLowerTheQuorum) {
   start_pool(10);
   const SegmentNumber segment = ingest_segment();
