@@ -26,7 +26,22 @@ Skipped segments of 38 before and after, simulated with a seed that was not used
 
 **Cost.** The last row: behind over 2 s of queue, a short congestion costs distant seeders up to four more segments.
 
-**Open.** Seeders reject heartbeat replies that are older than 2 s, so a queue of 5 s can end all registrations before a measurement does
-(`SlowNodeTest.KnownIssueUplinkQueueOfFiveSecondsStopsTheStream`).
+## A queue of five seconds
 
-**Test.** `SlowNodeTest.OnlyPublisherDetectsASlowUplinkBehindADeepQueue`.
+Seeders reject heartbeat replies that are older than 2 s, so such a queue ended all registrations. A trace showed that the measurement then ended without a sample, because it waited only while
+registered seeders lacked replies. The queue drained, all seeders were fed again, and this repeated every 10 s.
+
+**Fix.** If seeders are still heard a second after a measurement, and have no reply from after it, the queue is deep. The publisher then sends a quarter of the stream's rate until the answers arrive, and
+waits for those without registrations too, for up to 10 s. Without that evidence it does not wait, because answers from after an outage would pass for a slow link.
+
+Skipped segments of 36, simulated. The middle figure has only the longer wait, on another seed.
+
+| seeders, cap, round trip | uplink in Mbit/s | queue of 2.5 s | 5 s | 8 s |
+| --- | --- | --- | --- | --- |
+| 6, 100 Mbit/s, 10 ms | 6 | 4, 4, 4 | 29, 8, 6 | 29, 12, 9 |
+| the same | 12 | 11, 11, 7 | 29, 6, 4 | 29, 6, 4 |
+| the same | 12 for 6 s | 3, 3, 4 | 3, 4, 3 | 3, 4, 3 |
+| 12, 100 Mbit/s, 150 ms | 20 | 6, 6, 9 | 10, 9, 6 | 10, 12, 6 |
+| 12, 25 Mbit/s, 150 ms | 12 for 2.3 s | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+
+**Tests.** `SlowNodeTest.OnlyPublisherDetectsASlowUplinkBehindADeepQueue`, `SlowNodeTest.MeasurementOutlastsAnUplinkQueueOfFiveSeconds`.

@@ -9,6 +9,10 @@ constexpr Duration kQueryDuration = 250ms;      // Spans a part at most rates.
 constexpr Duration kProbeLeadDuration = 100ms;  // Fills the link's queue, or empties its token bucket.
 constexpr Duration kAnswerTimeout = 600ms;
 constexpr Duration kMaxAnswerDelay = 650ms;  // Later answers have waited in a deep queue.
+// Seeders that are heard for this long without getting a reply are behind a queue, and not cut off.
+constexpr Duration kDeepQueueDelay = 1s;
+// A queue of over kMaxReplyAge ends all registrations, but the answers still arrive after up to this long.
+constexpr Duration kMaxQueueDelay = 10s;
 constexpr Duration kPaddingInterval = 2ms;
 // Enough to tell their paths from the own link, and few enough that each gets a sample.
 constexpr std::size_t kPaddedSeederCount = 6;
@@ -128,8 +132,14 @@ bool UplinkMonitor::has_queued_packets(TimePoint send_time) const {
 
 void UplinkMonitor::advance_measurement(TimePoint now, Measurement& measurement) {
   if (now >= measurement.end_time && std::exchange(padding_time_, kNever) != kNever) set_send_rate(now, link_rate_);
+  const bool are_queries_queued = has_queued_packets(measurement.end_time + kQueryDuration);
+  // More media would only lengthen the queue.
+  if (is_active_ && are_queries_queued && now > measurement.end_time + kDeepQueueDelay &&
+      !std::exchange(measurement.has_deep_queue, true))
+    set_send_rate(now, stream_rate_ * kDrainGain);
   const bool can_answers_arrive =
-      now < measurement.end_time + kAnswerTimeout || has_queued_packets(measurement.end_time + kQueryDuration);
+      now < measurement.end_time + kAnswerTimeout || are_queries_queued ||
+      (measurement.has_deep_queue && registry_.get_live_count() == 0 && now < measurement.end_time + kMaxQueueDelay);
   if (!measurement.awaits_answers || (!meter_.has_final_answers() && can_answers_arrive)) {
     measurement.awaits_answers = now >= measurement.end_time;
     return send_queries(now, measurement);
@@ -137,6 +147,7 @@ void UplinkMonitor::advance_measurement(TimePoint now, Measurement& measurement)
   const std::optional<DataRate> probe_rate = measurement.probe_rate;
   const Duration answer_delay = now - measurement.end_time;
   const std::optional<DeliverySample> sample = meter_.compute_sample();
+  if (measurement.has_deep_queue) set_send_rate(now, link_rate_);
   measurement_.reset();
   meter_.end_measurement();
   if (is_active_ && sample && answer_delay > kMaxAnswerDelay && sample->rate >= stream_rate_) {

@@ -36,6 +36,7 @@ class UplinkMonitor {
     std::vector<Endpoint> seeders;
     TimePoint end_time{};
     bool awaits_answers = false;
+    bool has_deep_queue = false;
   };
 
   void begin_measurement(TimePoint now, std::optional<DataRate> probe_rate);

@@ -161,10 +161,9 @@ TEST(SlowNodeTest, OnlyPublisherDetectsASlowUplinkBehindADeepQueue) {
   expect_continued_playback(simulate_deep_queue(/*queue_ms=*/2500, /*uplink_mbps=*/12), 12);
 }
 
-// Expected failure: seeders reject heartbeat replies that are older than kMaxReplyAge, and their registrations expire.
-TEST(SlowNodeTest, KnownIssueUplinkQueueOfFiveSecondsStopsTheStream) {
-  const SimulationResult result = simulate_deep_queue(/*queue_ms=*/5000, /*uplink_mbps=*/6);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(result.report.total.skipped_segments, 12), "skipped_segments");
+// Seeders reject heartbeat replies that are older than kMaxReplyAge, so their registrations expire.
+TEST(SlowNodeTest, MeasurementOutlastsAnUplinkQueueOfFiveSeconds) {
+  expect_continued_playback(simulate_deep_queue(/*queue_ms=*/5000, /*uplink_mbps=*/6), 12);
 }
 
 // Expected failure: a pool of small seeders keeps its feeds until a second probe has confirmed the uplink's rate.
