@@ -44,4 +44,6 @@ Skipped segments of 36, simulated. The middle figure has only the longer wait, o
 | 12, 100 Mbit/s, 150 ms | 20 | 6, 6, 9 | 10, 9, 6 | 10, 12, 6 |
 | 12, 25 Mbit/s, 150 ms | 12 for 2.3 s | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
 
+On real processes, behind a shaper of 6 Mbit/s with a queue of 5 s, a viewer played 27 of 35 segments against 7, in one run each.
+
 **Tests.** `SlowNodeTest.OnlyPublisherDetectsASlowUplinkBehindADeepQueue`, `SlowNodeTest.MeasurementOutlastsAnUplinkQueueOfFiveSeconds`.

@@ -46,7 +46,7 @@ each part at once. The next section has an attempt.
 `slow_uplink_to_small_seeders_costs_most_segments` has eight seeders of 6 Mbit/s and 100 ms, and a publisher with a cap of 7 Mbit/s.
 
 **A bug on the way.** The only fed seeder itself was up to 1.5 s late. It kept eight standing jobs ahead of the newest part, so it asked for 14 parts of a segment that has seven. Those count toward
-the publisher's cap, which they exceeded below 2.3 times the stream's rate. At such a cap, only the likely parts now get standing jobs. With six seeders of 100 Mbit/s, the median commit delay falls from 981 to 124 ms.
+the publisher's cap, which they exceeded below 2.3 times the stream's rate. At such a cap, only the likely parts now get standing jobs. With six seeders of 100 Mbit/s, the median commit delay falls from 981 to 124 ms in simulation, and from about 890 to 150 ms in one run each on real processes.
 
 **The attempt, which is not kept.** While one or two seeders are fed, the others fetched live segments as backfill. Rendezvous hashing gave each part to one seeder as a first copy, and the others
 asked the fed seeder only at a lower priority. Played segments of 30, simulated with one viewer unless stated:

@@ -36,6 +36,7 @@ the two additional scenarios fail in the same eight runs in both versions, so th
 A trace of the holder's bursts in the scenario of `restoration_takes_over_two_seconds` showed no duplicate, and a full link except for two pauses of 30 ms. Without a publisher, failed seeders stay
 members. The holder sent its packet trains to them, and [paused its media](probes-paused-a-restoration.md) after each lost one. In a restoration, trains now go to the seeders that answer.
 On eight simulated seeds, the mean time to the last copy fell from 2,107 to 2,060 ms, and the longest from 2,236 to 2,137 ms.
+On real processes and a busy machine, the script still fails: 2.13 and 2.19 s, against 2.20 and 2.28 s.
 
 **What stands in the way.** The 28 segments are 12,186 packets, which take 1.74 s of a cap of 70 Mbit/s. The first packet leaves about 0.2 s after the restart, after a probe, its challenge, the request and a
 handshake at a round trip of 40 ms. Forwarding the last part takes about 0.1 s. Even if the first two round trips were saved, this cap would leave about 2% to spare, and 59 Mbit/s suffices only without any round trip.
