@@ -115,7 +115,7 @@ void PacedOutput::send_handshake_reply(TimePoint now, const Endpoint& destinatio
                                        std::uint64_t token_id) {
   window_.advance_time(now);
   if (owner_queue_.messages.empty() && !has_handshake_replies() && get_control_time() <= now) {
-    send_control(now, destination, message);
+    overhead_sizes_.handshake_size += send_control(now, destination, message);
   } else if (can_queue_handshake_reply(token_id)) {
     (handshake_queue_.has_space() ? handshake_queue_ : overflow_queue_)
         .push_message(now, destination, message, token_id);
@@ -155,6 +155,7 @@ bool PacedOutput::has_budget(TimePoint now, TrafficClass traffic_class) const {
 void PacedOutput::consume_budget(TimePoint now, DataSize size, TrafficClass traffic_class) {
   pace_reliable_size(now, size, traffic_class);
   window_.add_sent_size(now, size);
+  if (traffic_class == TrafficClass::kAuthenticated) add_viewer_overhead(size);
 }
 
 void PacedOutput::pace_reliable_size(TimePoint now, DataSize size, TrafficClass traffic_class) {
@@ -200,7 +201,8 @@ void PacedOutput::flush_handshake_replies(TimePoint now) {
         !overflow_queue_.messages.empty() && (!was_overflow_last_ || handshake_queue_.messages.empty());
     MessageQueue& queue = was_overflow_last_ ? overflow_queue_ : handshake_queue_;
     const QueuedMessage& message = queue.messages.front();
-    if (now - message.queue_time <= kMaxHandshakeDelay) send_control(now, message.destination, message.payload);
+    if (now - message.queue_time <= kMaxHandshakeDelay)
+      overhead_sizes_.handshake_size += send_control(now, message.destination, message.payload);
     queue.pop_message();
   }
 }

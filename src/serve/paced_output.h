@@ -13,6 +13,7 @@
 #include "protocol/transport_budget.h"
 #include "serve/cap_window.h"
 #include "serve/event_budget.h"
+#include "serve/overhead_estimator.h"
 
 namespace braidcast {
 
@@ -87,6 +88,7 @@ class PacedOutput final : public TransportBudget {
   void add_burst_overhead(DataSize size) override {
     pace_reliable_overhead(size);
     window_.add_sent_size(bucket_.get_update_time(), size);
+    add_viewer_overhead(size);
   }
 
   // For a reliable transport. Its bytes are paced when they are written, but enter the window when they are sent.
@@ -98,6 +100,8 @@ class PacedOutput final : public TransportBudget {
   CapWindow& get_window() { return window_; }
 
   [[nodiscard]] DataSize get_sent_size() const { return sent_size_; }
+  void add_viewer_overhead(DataSize size) { overhead_sizes_.viewer_size += size; }
+  [[nodiscard]] const OverheadSizes& get_overhead_sizes() const { return overhead_sizes_; }
 
  private:
   struct MessageQueue {
@@ -133,6 +137,7 @@ class PacedOutput final : public TransportBudget {
   int max_burst_packet_count_ = 1;
   bool has_media_backlog_ = false;
   DataSize sent_size_;
+  OverheadSizes overhead_sizes_;
   MessageQueue owner_queue_;
   MessageQueue handshake_queue_;
   MessageQueue overflow_queue_;  // The replies that pass it. The two take turns.

@@ -1,6 +1,7 @@
 #include "serve/send_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace braidcast {
 namespace {
@@ -15,8 +16,18 @@ enum PriorityClass : std::uint8_t {
   kTokenExcessClass,
   kExcessClass,
   kNewSessionClass,
-  kSpareClass
+  kYieldingClass,  // The first of the same classes for streams that must yield.
+  kSpareClass = 2 * kYieldingClass
 };
+// A backlog within the grants drains best by deadline. A deficit of the grants lasts this long after a partial one.
+constexpr Duration kDeficitLifetime = 2s;
+// In a deficit, the latest session waits this much longer than the earliest. A strict order would leave the buffers of
+// the earlier sessions unused, which absorb a short deficit.
+constexpr Duration kMaxSeniorityDelay = 600ms;
+// Of the earliest session's bursts, the part that does not count against its grant, which lags behind a rising bitrate.
+constexpr double kMaxSeniorityDiscount = 0.6;
+// A viewer whose jobs wait less is among those that the capacity suffices for, and need not slow down.
+constexpr Duration kMinDeficitBacklog = 100ms;
 // All connections of a token return to their class together, so this bounds the work for that.
 constexpr Duration kMinTokenExcessDuration = 100ms;
 // A Status that has waited this long shows that they have a backlog.
@@ -210,6 +221,9 @@ TimePoint SendScheduler::compute_priority(TimePoint now, const Connection& conne
                                           TimePoint& timer) const {
   if (connection.job_priority == JobPriority::kSpareCopy) return deadline + int{kSpareClass} * kPriorityClassOffset;
   const bool is_viewer = connection.role == Claims::Role::kViewer;
+  if (must_yield(connection)) deadline += int{kYieldingClass} * kPriorityClassOffset;
+  if (has_deficit(now, connection))
+    deadline += scale_duration(kMaxSeniorityDelay, seniority_.compute_rank(connection.session));
   if (const TimePoint end_time = get_established_time(connection); is_viewer && is_cpu_bound_ && now < end_time) {
     timer = std::min(timer, end_time);
     return deadline + int{kNewSessionClass} * kPriorityClassOffset;
@@ -225,6 +239,11 @@ TimePoint SendScheduler::compute_priority(TimePoint now, const Connection& conne
     timer = std::min(timer, now + kMinTokenExcessDuration);
   }
   return deadline + priority_class * kPriorityClassOffset;
+}
+
+bool SendScheduler::has_deficit(TimePoint now, const Connection& connection) const {
+  return now - deficit_time_ < kDeficitLifetime && connection.role == Claims::Role::kViewer && !is_cpu_bound_ &&
+         is_saturated(now, connection);
 }
 
 TimePoint SendScheduler::get_established_time(const Connection& connection) const {
@@ -313,9 +332,12 @@ void SendScheduler::update_backlog(TimePoint now) {
   const bool has_backlog =
       !ready_.is_empty() && connections_[ready_.get_first_index()].job_priority != JobPriority::kSpareCopy;
   rate_limit_time_ = has_backlog ? std::min(rate_limit_time_, now) : kNever;
+  const bool is_admitted = has_backlog && !must_yield(connections_[ready_.get_first_index()]);
+  admitted_limit_time_ = is_admitted ? std::min(admitted_limit_time_, now) : kNever;
+  if (is_saturated(now)) seniority_.update_sample(now, connections_);
   output_.set_media_backlog(has_backlog);
   const bool is_seeder = !ready_.is_empty() && connections_[ready_.get_first_index()].role == Claims::Role::kSeeder;
-  const bool is_urgent = is_seeder && has_backlog && get_refill_time(connections_[ready_.get_first_index()]) <= now;
+  const bool is_urgent = is_seeder && is_admitted && get_refill_time(connections_[ready_.get_first_index()]) <= now;
   urgent_backlog_time_ = is_urgent ? std::min(urgent_backlog_time_, now) : kNever;
   if (is_seeder && !is_urgent) spare_backlog_time_ = now;
 }
@@ -384,7 +406,11 @@ TimePoint SendScheduler::try_send_burst(TimePoint now, std::uint32_t index) {
 // Traffic above the rates is not charged, so that it does not demote the client's later traffic.
 void SendScheduler::charge_burst(TimePoint now, Connection& connection, DataSize size) {
   // What a viewer takes while no one waits is at no one's expense.
-  if (connection.role == Claims::Role::kViewer && !is_saturated(now)) return;
+  if (connection.role == Claims::Role::kViewer && !is_saturated(now, connection)) return;
+  if (has_deficit(now, connection)) {
+    const double discount = kMaxSeniorityDiscount * (1 - seniority_.compute_rank(connection.session));
+    size.bytes = std::llround(static_cast<double>(size.bytes) * (1 - discount));
+  }
   if (connection.job_priority == JobPriority::kLive && connection.committed_bucket.has_tokens(now, {1})) {
     connection.committed_bucket.consume_tokens(now, size);
     const std::uint64_t token_id = connection.session.token_id;
@@ -405,6 +431,8 @@ DataSize SendScheduler::send_burst(TimePoint now, Connection& connection, const 
   const ByteView status = plan.job_indexes.empty() ? ByteView{} : encode_status(now, connection, plan, buffer);
   const DataSize size = output_.send_burst(now, {connection.endpoint, plan.selections, status}, plan.packet_count);
   connection.sent_counter.add_size(now, size);
+  if (connection.role == Claims::Role::kViewer)
+    output_.add_viewer_overhead(size - kMaxIpPacketSize * plan.packet_count);
   connection.count_message(now);
   connection.has_sent_media |= plan.packet_count > 0;
 
@@ -444,7 +472,9 @@ void SendScheduler::send_statuses(TimePoint now, IndexedHeap& queue) {
     if (try_replace_status(now, index)) continue;
     MessageBuffer buffer;
     const ByteView status = encode_status(now, connection, {}, buffer);
-    connection.sent_counter.add_size(now, output_.send_control(now, connection.endpoint, status));
+    const DataSize size = output_.send_control(now, connection.endpoint, status);
+    connection.sent_counter.add_size(now, size);
+    if (connection.role == Claims::Role::kViewer) output_.add_viewer_overhead(size);
     ++statistics_.lone_status_count;
     queue.remove_index(index);
   }
@@ -496,7 +526,9 @@ ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, con
                 .burst_packet_count = static_cast<std::uint8_t>(plan.packet_count),
                 .burst_job_count = static_cast<std::uint8_t>(plan.job_indexes.size()),
                 .sent_jobs = connection.jobs.get_sent_jobs()};
-  status.load.is_saturated = is_saturated(now) || (is_cpu_bound_ && status.backlog > kSaturationDuration);
+  const bool is_spared = has_deficit(now, connection) && status.backlog < kMinDeficitBacklog;
+  status.load.is_saturated =
+      (is_saturated(now, connection) && !is_spared) || (is_cpu_bound_ && status.backlog > kSaturationDuration);
   status.load.is_cpu_limited |= is_cpu_bound_ && status.load.is_saturated;
   status.has_new_members = now - stream.growth_time < kNewMemberDuration;
   const Commit* commit = plan.commit;

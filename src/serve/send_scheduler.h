@@ -6,6 +6,8 @@
 // of its rates, everything above those rates, and spare jobs.
 // While the CPU is the scarcer resource, a viewer above its message rate counts as above its committed rate, and new
 // sessions come after it, so that admitting too many harms only the latest.
+// While the upload cap is too small for the viewers, the later sessions wait longer. The clients of a stream above its
+// admitted rate come after those of the other streams.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -14,6 +16,7 @@
 #include "serve/connection.h"
 #include "serve/flow_control.h"
 #include "serve/paced_output.h"
+#include "serve/seniority_ranking.h"
 #include "serve/server_statistics.h"
 #include "serve/stream_table.h"
 #include "serve/token_pacer.h"
@@ -45,6 +48,8 @@ class SendScheduler {
   void set_cpu_bound(bool is_cpu_bound) { is_cpu_bound_ = is_cpu_bound; }
   // The sessions that have begun until `now` have the priority of established ones.
   void establish_sessions(TimePoint now) { established_start_time_ = now; }
+  // For a playing viewer that was granted less than it asked for.
+  void record_deficit(TimePoint now) { deficit_time_ = now; }
   // For the next send_due_messages: how long the latest request waited in the socket.
   void set_receive_delay(Duration delay) { receive_delay_ = delay; }
   [[nodiscard]] Duration get_viewer_delay() const { return viewer_delay_; }
@@ -79,6 +84,14 @@ class SendScheduler {
  private:
   [[nodiscard]] bool is_rate_limited() const { return rate_limit_time_ != kNever; }
   [[nodiscard]] bool is_saturated(TimePoint now) const { return now - rate_limit_time_ > kSaturationDuration; }
+  [[nodiscard]] bool is_saturated(TimePoint now, const Connection& connection) const {
+    return now - (must_yield(connection) ? rate_limit_time_ : admitted_limit_time_) > kSaturationDuration;
+  }
+  [[nodiscard]] bool must_yield(const Connection& connection) const {
+    return streams_.must_yield(connection.stream_index) && !is_restoration(connection.job_priority);
+  }
+  // Whether `connection` is a viewer's, and the upload cap is too small for all of those.
+  [[nodiscard]] bool has_deficit(TimePoint now, const Connection& connection) const;
   // Notices to all viewers cost as much CPU time as their media.
   [[nodiscard]] bool sends_backlog_notices(TimePoint now) const {
     return is_rate_limited() && cpu_backlog_time_ == kNever && !load_.is_cpu_limited &&
@@ -127,6 +140,7 @@ class SendScheduler {
   TokenBucket replication_bucket_;  // Shared by the seeders that are above their committed rates.
   TokenBucket restoration_bucket_;  // The same, but only for restoration jobs, which are charged to both.
   TokenPacer token_pacer_;
+  SeniorityRanking seniority_;
 
   IndexedHeap timers_;           // All connections.
   IndexedHeap exact_timers_;     // Those that need exact timing, by their next job.
@@ -135,8 +149,10 @@ class SendScheduler {
   IndexedHeap excess_statuses_;  // The same for viewers above their message rate, while Statuses have a backlog.
   std::vector<IndexedHeap::Entry> scratch_entries_;
   TimePoint established_start_time_ = kDistantPast;
-  TimePoint burst_time_ = kNever;            // When send_bursts can next make progress.
-  TimePoint rate_limit_time_ = kNever;       // Since when due bursts have been waiting for the rate limit.
+  TimePoint burst_time_ = kNever;           // When send_bursts can next make progress.
+  TimePoint rate_limit_time_ = kNever;      // Since when due bursts have been waiting for the rate limit.
+  TimePoint admitted_limit_time_ = kNever;  // The same, without those of streams that must yield.
+  TimePoint deficit_time_ = kDistantPast;
   TimePoint cpu_backlog_time_ = kNever;      // The same, for the thread.
   TimePoint late_call_time_ = kDistantPast;  // When bursts last waited for the thread although the rate allowed them.
   TimePoint control_time_ = kDistantPast;    // Before this, no lone Status is sent.

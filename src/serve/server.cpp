@@ -386,7 +386,7 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
   connection.jobs.set_pacing_rate(request.pacing_rate);
   connection.jobs.set_play_time_order(connection.role == Claims::Role::kViewer && ledger_.is_cpu_bound());
   scheduler_.set_announcements(index, request.needs_announcements);
-  update_grant(now, request, connection);
+  update_grant(now, request, index);
   reserve_transport_overhead(now, connection, connection.grant.committed_rate);
 
   ReportedCounts increase = connection.report_totals.apply_report(request.report, statistics_);
@@ -473,6 +473,9 @@ void Server::detect_stall(TimePoint now) {
 void Server::update_estimates(TimePoint now) {
   const DataRate link_rate = upload_budget_.grant_rate * host_state_.uplink_fraction;
   if (estimator_.update_estimate(now, output_.get_sent_size(), link_rate)) update_limits(now);
+  if (overhead_estimator_.update_estimate(now, output_.get_overhead_sizes(), ledger_.get_committed_rate(),
+                                          ledger_.get_capacity()))
+    update_grant_capacity();
 }
 
 void Server::reserve_transport_overhead(TimePoint now, const Connection& connection, DataRate committed_rate) {
@@ -482,13 +485,19 @@ void Server::reserve_transport_overhead(TimePoint now, const Connection& connect
 }
 
 void Server::update_limits(TimePoint now) {
-  const auto get_usable_rate = [&](DataRate rate) {
-    return std::max(kMinUploadRate, rate * host_state_.uplink_fraction * estimator_.get_capacity_fraction());
-  };
-  const DataRate capacity = get_usable_rate(upload_budget_.grant_rate);
-  output_.set_limit(now, get_usable_rate(upload_budget_.send_rate), capacity);
-  ledger_.set_capacity(std::max(capacity - transport_overhead_, capacity / 2), get_usable_rate(upload_cap_));
+  output_.set_limit(now, get_usable_rate(upload_budget_.send_rate), get_usable_rate(upload_budget_.grant_rate));
+  update_grant_capacity();
   scheduler_.set_capacity(now, get_usable_rate(upload_cap_));
+}
+
+void Server::update_grant_capacity() {
+  const DataRate capacity = get_usable_rate(upload_budget_.grant_rate);
+  const DataRate media_rate = (capacity - transport_overhead_) * overhead_estimator_.get_grant_fraction();
+  ledger_.set_capacity(std::max(media_rate, capacity / 2), get_usable_rate(upload_cap_));
+}
+
+DataRate Server::get_usable_rate(DataRate rate) const {
+  return std::max(kMinUploadRate, rate * host_state_.uplink_fraction * estimator_.get_capacity_fraction());
 }
 
 }  // namespace braidcast

@@ -18,6 +18,7 @@
 #include "serve/send_scheduler.h"
 #include "serve/session_recorder.h"
 #include "serve/viewer_reporter.h"
+#include "serve/yielding_connections.h"
 
 namespace braidcast {
 
@@ -117,6 +118,9 @@ class Server final : public ContentSink {
   void detect_stall(TimePoint now);
   void update_estimates(TimePoint now);
   void update_limits(TimePoint now);
+  void update_grant_capacity();
+  // The part of `rate`, a share of the upload cap, that the link carries.
+  [[nodiscard]] DataRate get_usable_rate(DataRate rate) const;
 
   // These are in server_admission.cpp.
   void receive_hello(TimePoint now, const Datagram& datagram);
@@ -132,7 +136,7 @@ class Server final : public ContentSink {
   [[nodiscard]] bool is_accepting(const ServerContent& content) const {
     return content.is_accepting && !host_state_.is_draining;
   }
-  [[nodiscard]] DataRate compute_offer(const Hello& hello) const;
+  [[nodiscard]] DataRate compute_offer(const Hello& hello, StreamNumber stream) const;
   void record_offer(TimePoint now, const Hello& hello, Duration hello_age);
   Duration assign_retry_delay(TimePoint now, bool is_playing, double retries_per_second);
   // The committed rate up to which the session's age lets `connection` shed the first connection of the order.
@@ -140,13 +144,16 @@ class Server final : public ContentSink {
   // Whether the client may take the place of another token's connection.
   [[nodiscard]] bool can_displace(const Claims& claims) const;
   [[nodiscard]] bool can_open_connection(const Claims& claims) const;
-  void update_grant(TimePoint now, const Request& request, Connection& connection);
+  void update_grant(TimePoint now, const Request& request, std::uint32_t index);
+  // Takes the grants of yielding connections that began after `min_start_time`, until `missing_rate` is available.
+  void reclaim_grants(TimePoint now, const GrantRequest& request, DataRate missing_rate, TimePoint min_start_time);
   void release_grant(std::uint32_t index);
   void remove_from_shedding_order(std::uint32_t index);
   void reserve_transport_overhead(TimePoint now, const Connection& connection, DataRate committed_rate);
   void shed_new_sessions(TimePoint now);
   // Ends the first connection of the shedding order. Returns false if there is none.
   bool shed_connection(TimePoint now);
+  void shed_connection(TimePoint now, std::uint32_t index);
   [[nodiscard]] ServerLoad get_load(TimePoint now) const;
 
   NodeOutput& event_output_;
@@ -164,12 +171,14 @@ class Server final : public ContentSink {
   SessionRecorder session_recorder_;
   MemberSampler member_sampler_;
   CapacityEstimator estimator_;  // Of what the link loses below the host's `uplink_fraction`.
+  OverheadEstimator overhead_estimator_;
   ReportQuota report_quota_;
   CorruptionMonitor corruption_monitor_;
   GrantLedger ledger_;
   PacedOutput output_;
   CpuEstimator cpu_;
   SheddingOrder shedding_order_;
+  YieldingConnections yielding_connections_;
   HelloFilter hello_filter_;
   HelloFilter reset_filter_;                 // The same for the requests of unknown connections, and their Resets.
   TimePoint min_hello_time_ = kDistantPast;  // Earlier Hellos arrived during a stall.

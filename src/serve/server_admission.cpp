@@ -45,6 +45,8 @@ constexpr DataRate kMaxDisplacedRate = DataRate::from_mbps(8);
 constexpr DataRate kRequiredRateTolerance = DataRate::from_kbps(2);  // Grants are rounded down.
 // Shed viewers would otherwise return through the failover reserve, which the others need to catch up.
 constexpr Duration kReserveClosureDuration = 5s;
+// After a restart of the pool, viewers ask their first senders for more than their shares, although all of them fit.
+constexpr Duration kGrantSettlingDuration = 8s;
 // For the Status that tells the viewer.
 constexpr Duration kShedConnectionLifetime = 500ms;
 
@@ -114,7 +116,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   if (!hello || !output_.can_queue_handshake_reply(hello->claims.token_id)) return;
   const ServerContent* stream_content = find_content(stream);
   const bool accepts_clients = stream_content != nullptr && is_accepting(*stream_content);
-  const DataRate available_rate = accepts_clients ? compute_offer(*hello) : DataRate{};
+  const DataRate available_rate = accepts_clients ? compute_offer(*hello, stream) : DataRate{};
   const bool is_viewer = hello->claims.role == Claims::Role::kViewer && (!hello->is_survey || hello->claims.is_issued);
   const bool is_refusal = is_viewer && available_rate == DataRate{} && accepts_clients;
   // Waiting viewers must not use up the answers for those that play. Both back off if they get none.
@@ -243,12 +245,15 @@ double Server::get_handshake_share(TimePoint now) const {
   return is_starting ? kStartupHandshakeShare : kMinHandshakeShare;
 }
 
-DataRate Server::compute_offer(const Hello& hello) const {
+DataRate Server::compute_offer(const Hello& hello, StreamNumber stream) const {
+  const bool is_viewer = hello.claims.role == Claims::Role::kViewer;
+  const bool must_yield = streams_.must_yield(streams_.find_index(stream).value());
+  const bool is_playing = hello.is_playing && !must_yield;
+  const DataRate rate = ledger_.get_available_rate(hello.claims.role, is_playing) +
+                        (is_playing && is_viewer ? yielding_connections_.get_committed_rate() : DataRate{});
   // Clients compare seeders, not threads, and a thread's budget follows its demand.
   const DataRate available_rate =
-      can_open_connection(hello.claims)
-          ? ledger_.get_available_rate(hello.claims.role, hello.is_playing) * (upload_cap_ / upload_budget_.grant_rate)
-          : DataRate{};
+      can_open_connection(hello.claims) ? rate * (upload_cap_ / upload_budget_.grant_rate) : DataRate{};
   return can_displace(hello.claims) && !hello.is_survey
              ? std::max(available_rate, std::min(kMaxDisplacedRate, ledger_.get_capacity() / 2))
              : available_rate;
@@ -285,11 +290,13 @@ bool Server::can_open_connection(const Claims& claims) const {
   return count < std::clamp(upload_budget_.grant_rate / kRatePerConnection, kMinConnectionLimit, kMaxConnectionLimit);
 }
 
-void Server::update_grant(TimePoint now, const Request& request, Connection& connection) {
+void Server::update_grant(TimePoint now, const Request& request, std::uint32_t index) {
+  Connection& connection = connections_[index];
   if (connection.is_shed) return;
+  yielding_connections_.remove_connection(connection, index);
   const DataRate previous_rate = connection.grant.committed_rate;
   const ServerContent& content = *streams_[connection.stream_index].content;
-  const bool must_yield = content.exceeds_admitted_rate && streams_.has_several_streams();
+  const bool must_yield = streams_.must_yield(connection.stream_index);
   // A new viewer calls itself playing once its first senders suffice, and would then fill the CPU's reserve.
   const bool is_playing =
       request.is_playing && !must_yield && !(ledger_.is_cpu_bound() && connection.session.is_new(now));
@@ -298,6 +305,13 @@ void Server::update_grant(TimePoint now, const Request& request, Connection& con
   const DataRate share_rate = get_share_rate(content.window.get_media_rate());
   const DataRate missing_rate =
       std::min({request.desired_rate, kMaxDisplacedRate, share_rate * kMaxOrdinaryShareCount}) - previous_rate;
+  const bool is_seeder = connection.role == Claims::Role::kSeeder;
+  if (grant_request.can_grow && must_yield && !is_seeder) {
+    reclaim_grants(now, grant_request, std::min(missing_rate, request.required_rate - previous_rate),
+                   connection.session.start_time);
+  } else if (grant_request.can_grow && !must_yield && (is_playing || is_seeder)) {
+    reclaim_grants(now, grant_request, missing_rate, kDistantPast);
+  }
   const DataRate available_rate = ledger_.get_available_rate(connection.role, is_playing);
   if (grant_request.can_grow && !must_yield && missing_rate > available_rate) {
     const DataRate total_rate = ledger_.get_committed_rate();
@@ -312,10 +326,20 @@ void Server::update_grant(TimePoint now, const Request& request, Connection& con
       grant_request.displaced_rate = total_rate - ledger_.get_committed_rate();
     }
   }
+  // A viewer asks each of its senders for all that it lacks. Granting that would make the next one shed further
+  // viewers.
+  if (request.required_rate > DataRate{} && previous_rate > DataRate{} && !ledger_.is_cpu_bound() &&
+      now - shedding_time_ < kShedConnectionLifetime)
+    grant_request.desired_rate = std::min(request.desired_rate, std::max(previous_rate, request.required_rate));
   ledger_.update_grant(now, grant_request, connection.grant);
 
   const DataRate rate = connection.grant.committed_rate;
-  const bool is_seeder = connection.role == Claims::Role::kSeeder;
+  // After a shedding, the remaining viewers fit, and only have a backlog.
+  if (is_playing && grant_request.can_grow && rate + kRequiredRateTolerance < request.desired_rate &&
+      now - connection.open_time >= kGrantSettlingDuration && now - shedding_time_ >= kReserveClosureDuration) {
+    scheduler_.record_deficit(now);
+  }
+  if (must_yield && rate > DataRate{}) yielding_connections_.add_connection(connection, index);
   const auto extra_share_count = static_cast<std::uint8_t>(std::min<double>(rate / share_rate, UINT8_MAX));
   if (!is_seeder && (rate != previous_rate || extra_share_count != connection.extra_share_count)) {
     shedding_order_.add_usage(connection.session.token_id, rate - previous_rate,
@@ -327,8 +351,24 @@ void Server::update_grant(TimePoint now, const Request& request, Connection& con
   connection.committed_bucket.set_rate(now, rate, rate * (is_seeder ? kSeederBucketDuration : viewer_duration));
 }
 
+void Server::reclaim_grants(TimePoint now, const GrantRequest& request, DataRate missing_rate,
+                            TimePoint min_start_time) {
+  while (const std::optional<std::uint32_t> index = yielding_connections_.find_first_connection()) {
+    if (ledger_.get_available_rate(request.role, request.is_playing) + kRequiredRateTolerance >= missing_rate) return;
+    const Connection& connection = connections_[*index];
+    const bool is_viewer = connection.role == Claims::Role::kViewer;
+    if (min_start_time != kDistantPast && (!is_viewer || connection.session.start_time <= min_start_time)) return;
+    if (is_viewer) {
+      shed_connection(now, *index);
+    } else {
+      release_grant(*index);
+    }
+  }
+}
+
 void Server::release_grant(std::uint32_t index) {
   Connection& connection = connections_[index];
+  yielding_connections_.remove_connection(connection, index);
   if (connection.role == Claims::Role::kViewer && !connection.is_shed) remove_from_shedding_order(index);
   ledger_.release_grant(connection.role, connection.grant);
 }
@@ -343,16 +383,20 @@ void Server::remove_from_shedding_order(std::uint32_t index) {
 bool Server::shed_connection(TimePoint now) {
   const std::optional<std::uint32_t> index = shedding_order_.find_first_connection();
   if (!index) return false;
-  release_grant(*index);
-  Connection& connection = connections_[*index];
+  shed_connection(now, *index);
+  shedding_time_ = now;
+  return true;
+}
+
+void Server::shed_connection(TimePoint now, std::uint32_t index) {
+  release_grant(index);
+  Connection& connection = connections_[index];
   connection.is_shed = connection.needs_status = true;
   connection.jobs.discard_jobs();
   connection.end_time = std::min(connection.end_time, now + kShedConnectionLifetime);
-  scheduler_.remove_connection(*index);
-  scheduler_.schedule_connection(now, *index);
+  scheduler_.remove_connection(index);
+  scheduler_.schedule_connection(now, index);
   ++statistics_.shed_viewer_count;
-  shedding_time_ = now;
-  return true;
 }
 
 ServerLoad Server::get_load(TimePoint now) const {

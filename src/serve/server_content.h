@@ -33,7 +33,7 @@ struct ServerContent {
   CorruptionFlags corruption_flags;
   bool has_open_stream = false;          // As in a Welcome.
   std::shared_ptr<const SeederKey> key;  // Null for that of the server's configuration.
-  bool exceeds_admitted_rate = false;    // Its viewers take no capacity that those of other streams may need.
+  bool exceeds_admitted_rate = false;    // Its clients get only the capacity that those of other streams leave.
   std::optional<DataRate> live_rate;     // Unset unless a StreamListEntry calls it live.
 
   [[nodiscard]] std::string_view get_stream_name() const { return key ? key->get_stream_name() : std::string_view{}; }

@@ -58,7 +58,13 @@ class StreamTable {
     for (const auto& [stream, index] : indexes_) counts.emplace_back(stream, slots_[index].reported_counts);
     return counts;
   }
-  [[nodiscard]] bool has_several_streams() const { return indexes_.size() > 1; }
+  // Whether the stream exceeds its admitted rate beside one with media that does not, whose clients then precede its
+  // own.
+  [[nodiscard]] bool must_yield(StreamIndex index) const {
+    return slots_[index].content->exceeds_admitted_rate && std::ranges::any_of(slots_, [](const ServedStream& each) {
+             return each.content && each.content->window.get_newest_commit() && !each.content->exceeds_admitted_rate;
+           });
+  }
   [[nodiscard]] bool has_accepting_stream() const {
     return std::ranges::any_of(slots_, [](const auto& each) { return each.content && each.content->is_accepting; });
   }

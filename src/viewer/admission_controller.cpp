@@ -169,7 +169,8 @@ bool AdmissionController::check_playing_viewer(TimePoint now) {
   // Without a refusal, the seeders have failed or the home link has, and the viewer must resume as soon as it can.
   const bool is_refused = now - refusal_time_ < kMaxYieldDelay &&
                           (senders_.lacks_grants() || fetcher_.get_paths().size() < kMinSenderCount);
-  const bool has_deficit = check_lasting_deficit(now);
+  const bool is_starved = check_starvation(now);
+  const bool has_deficit = check_lasting_deficit(now) || is_starved;
   if (!has_deficit && (!is_refused || !is_pool_overloaded())) {
     yield_time_ = kNever;
     if (session_age > kMaxRetryDelay && std::exchange(reported_cause_, WaitingCause::kNone) != WaitingCause::kNone)
@@ -201,7 +202,7 @@ bool AdmissionController::check_lasting_deficit(TimePoint now) {
   const auto is_limited_by_cap = [](const auto& path) {
     return path->get_grant().is_partial() && path->is_full() && !is_draining(path);
   };
-  const bool is_full = state.paths.empty() ? now - full_seeder_time_ < kMaxYieldDelay
+  const bool is_full = state.paths.empty() ? now - full_seeder_time_ < kMaxRetryDelay
                                            : 2 * std::ranges::count_if(state.paths, is_limited_by_cap) >
                                                  std::ranges::count_if(state.paths, &Path::is_open);
   if (!state.policy.grants || !is_full || !senders_.lacks_grants() || !are_grants_usable()) {
@@ -225,6 +226,19 @@ bool AdmissionController::check_lasting_deficit(TimePoint now) {
   return now - shedding_time_ < kLagWindow || (now - refusal_time_ < kLagWindow && state.pool_delay == 0ms) ||
          (now - deficit_time_ >= min_duration && now - failure_time_ >= kSeederReturnTimeout &&
           now - lag_time_ < kLagWindow);
+}
+
+// Viewers may need more than their grants, so only the skips prove that a pool carries too many. Full senders serve the
+// latest sessions last, so those are the ones that yield.
+bool AdmissionController::check_starvation(TimePoint now) {
+  const FetchState& state = senders_.get_state();
+  const bool was_shed = shedding_time_ > now - kMinDeficitDuration;
+  if (state.policy.grants && state.subscription.has_skipped_last && !has_cpu_backlog(state) &&
+      (state.is_pool_saturated() || (was_shed && senders_.lacks_grants()))) {
+    starved_skip_time_ = now;
+  }
+  starvation_time_ = now - starved_skip_time_ < kLagWindow ? std::min(starvation_time_, now) : kNever;
+  return starvation_time_ <= starved_skip_time_ - (was_shed ? kMinSevereDeficitDuration : kMinDeficitDuration);
 }
 
 // Only a connection tells a seeder the session's age, so a viewer that has lost its senders needs no offer.
@@ -261,7 +275,7 @@ void AdmissionController::start_waiting(TimePoint now) {
   discard_offers();
   fetcher_.start_waiting(now);
   waiting_start_time_ = now;
-  survey_time_ = shortage_time_ = yield_time_ = kNever;
+  survey_time_ = shortage_time_ = yield_time_ = starvation_time_ = kNever;
   schedule_retry(now);
 }
 

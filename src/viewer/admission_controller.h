@@ -42,6 +42,7 @@ class AdmissionController {
   bool check_new_viewer(TimePoint now, bool has_playout_begun);
   bool check_playing_viewer(TimePoint now);
   bool check_lasting_deficit(TimePoint now);
+  bool check_starvation(TimePoint now);
   void poll_stream_state(TimePoint now);
   void add_full_senders(TimePoint now);
   void discard_offers();
@@ -63,6 +64,8 @@ class AdmissionController {
   TimePoint deficit_time_ = kNever;        // Since when a playing viewer has lacked grants and found no spare capacity.
   TimePoint lag_time_ = kDistantPast;      // When it last skipped in such a deficit, or was late in a severe one.
   TimePoint failure_time_ = kDistantPast;  // When a sender was last doubtful or draining.
+  TimePoint starvation_time_ = kNever;     // Since when it has kept skipping behind other viewers at its senders.
+  TimePoint starved_skip_time_ = kDistantPast;
   TimePoint refusal_time_ = kDistantPast;
   TimePoint shedding_time_ = kDistantPast;
   TimePoint full_seeder_time_ = kDistantPast;

@@ -30,10 +30,12 @@ DataRate compute_demand(const FetchState& state) {
   const DataRate stream_rate = state.subscription.profile.get_reserved_rate();
   const double loss = std::min(state.link.get_loss(), state.subscription.has_played ? 1 : kMaxInitialReservedLoss);
   // In a full pool, a margin would take the grants that other viewers lack.
+  if (2 * std::ranges::count_if(state.paths, &Path::is_full) > std::ssize(state.paths) || state.is_pool_saturated()) {
+    return std::max(stream_rate * (1 / (1 - std::min(loss, kMaxReservedLoss))),
+                    kTokenRate * static_cast<double>(std::max<std::size_t>(state.paths.size(), kMinSenderCount)));
+  }
   const double factor =
-      2 * std::ranges::count_if(state.paths, &Path::is_full) > std::ssize(state.paths) || state.is_pool_saturated()
-          ? 1 / (1 - std::min(loss, kMaxReservedLoss))
-          : std::max(1 / (1 - std::min(loss * kLossMargin, kMaxReservedLoss)), state.subscription.request_ratio);
+      std::max(1 / (1 - std::min(loss * kLossMargin, kMaxReservedLoss)), state.subscription.request_ratio);
   return std::max(stream_rate * factor, kTokenRate * kMaxSenderCount);
 }
 

@@ -50,8 +50,6 @@ def test_signal_before_all_viewers_have_joined_fails_the_run(deployment, tmp_pat
     assert load.wait(30) == 1 and "viewers joined before the end" in load.read_log()
 
 
-@pytest.mark.xfail(reason="a seeder has one session for each 200 kbit/s of its cap, and at least 256", strict=True,
-                   raises=pytest.fail.Exception)
 def test_all_browsers_of_a_small_stream_start_while_the_caps_suffice(deployment, tmp_path):
     source_path = tmp_path / "small.ts"
     subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "color=size=64x36:duration=60", "-c:v", "libx264", "-g", "25",
@@ -61,7 +59,4 @@ def test_all_browsers_of_a_small_stream_start_while_the_caps_suffice(deployment,
     run_braidcast("load", "--token-file", deployment.token_path, "--seeders", deployment.get_seeder_addresses(),
                   "--viewers", 400, "--join-rate", 100, "--duration-s", 14, "--browser", "chromium",
                   "--first-address", "127.1.0.1", "--report", tmp_path / "report", timeout_s=60)
-    unstarted_count = json.loads((tmp_path / "report").read_text())["unstarted_viewers"]
-    assert unstarted_count < 300
-    if unstarted_count > 0:
-        pytest.fail(f"{unstarted_count} of 400 viewers never started")
+    assert json.loads((tmp_path / "report").read_text())["unstarted_viewers"] == 0

@@ -9,8 +9,9 @@
 namespace braidcast {
 namespace {
 
-// A browser keeps up to 24 sessions for a stream of a few Mbit/s.
-constexpr DataRate kCapPerSession = DataRate::from_kbps(200);
+// The grants must run out before the sessions do, whatever the bitrate, because only a Welcome can say that the pool is
+// full. A browser has fewer spare sessions than senders, and each sender grants it at least kMinPartialRate.
+constexpr DataRate kCapPerSession = kMinPartialRate / 2;
 constexpr std::size_t kMinSessionCount = 256;
 // About 250 MB once established, and more than the sessions of the browsers that one thread can serve.
 constexpr std::size_t kMaxSessionCount = 32'768;

@@ -47,6 +47,35 @@ TEST(StreamIsolationTest, StreamWhoseBitrateRisesUsesSpareCapacity) {
   EXPECT_EQ(report.total.skipped_segments, 0);
 }
 
+// The first stream multiplies its bitrate by `rate_factor` after 16 s.
+SimulationResult simulate_rise(const std::string& toml_text, double rate_factor) {
+  Scenario scenario = parse_scenario(toml_text);
+  scenario.streams[0].stream.size_factors.assign(16, 1);
+  scenario.streams[0].stream.size_factors.resize(45, rate_factor);
+  return simulate_scenario(scenario);
+}
+
+TEST(StreamIsolationTest, CopiesOfAFaultyStreamCostViewersOfAnotherNothing) {
+  const SimulationResult result = simulate_rise(R"(duration_s = 40
+      streams = [{name = "faulty", bitrate_kbps = 1150}, {name = "sound", bitrate_kbps = 1150}]
+      faults = [{action = "set_link", target = "publisher", stream = "faulty", uplink_mbps = 50, at_s = 0}]
+      seeders = [{name = "edge", count = 12, upload_cap_mbps = 20}]
+      viewers = [{name = "late", count = 130, streams = ["sound"], join_s = [0, 3], loss_percent = 2, rtt_ms = 60}])",
+                                                7.5);
+  expect_no_skip_of_late_viewers(result);
+}
+
+TEST(StreamIsolationTest, FaultyStreamYieldsTheCapacityForAFailover) {
+  const SimulationResult result = simulate_rise(R"(duration_s = 45
+      streams = [{name = "faulty"}, {name = "sound"}]
+      seeders = [{name = "edge", count = 8, upload_cap_mbps = 100}]
+      viewers = [{name = "early", count = 40, streams = ["faulty"], join_s = [0, 1], loss_percent = [0, 10], rtt_ms = [20, 300]},
+                 {name = "late", count = 70, streams = ["sound"], join_s = [4, 6], loss_percent = [0, 10], rtt_ms = [20, 300]}]
+      faults = [{action = "kill", target = "edge", count = 2, at_s = 30}])",
+                                                3);
+  expect_no_skip_of_late_viewers(result);
+}
+
 // The copies of each stream take 15% of the caps.
 TEST(StreamIsolationTest, PoolRefusesTheStreamWhoseCopiesExceedHalfOfTheCaps) {
   const SimulationResult result = simulate_scenario(R"(

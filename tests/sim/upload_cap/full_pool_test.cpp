@@ -42,7 +42,7 @@ int count_skipping_viewers(const Scenario& scenario, TrueTime start_time) {
 }
 
 // Unlike count_skipping_viewers, this exempts no viewer.
-void expect_no_shedding(const Scenario& scenario, int max_skip_count) {
+Report expect_no_shedding(const Scenario& scenario, int max_skip_count) {
   const SimulationResult result = simulate_scenario(scenario);
   const std::int64_t segment_count = (result.world.get_stream_duration() - 28s) / 1s;
   for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer) {
@@ -50,11 +50,33 @@ void expect_no_shedding(const Scenario& scenario, int max_skip_count) {
     EXPECT_FALSE(has_logged_refusal(result, viewer));
     EXPECT_GE(count_events<PlayedEvent>(result, viewer, 28s), segment_count - max_skip_count);
   }
+  return result.report;
 }
 
 TEST(FullPoolTest, AdmittedViewersPlayAndTheOthersWait) {
   EXPECT_EQ(count_skipping_viewers(make_full_pool(1, 34), 28s), 0);
 }
+
+// The bitrate in kbit/s and the segment duration in ms.
+class SmallSegmentTest : public testing::TestWithParam<std::pair<int, int>> {};
+
+TEST_P(SmallSegmentTest, CrowdCostsTheEarlierViewersNothing) {
+  const auto [bitrate_kbps, segment_duration_ms] = GetParam();
+  const SimulationResult result = simulate_scenario(fmt::format(R"(duration_s = 30
+      stream = {{bitrate_kbps = {}, segment_duration_ms = {}}}
+      seeders = [{{name = "edge", count = 6, upload_cap_mbps = 10}}]
+      viewers = [{{name = "early", count = 43, join_s = [0, 5], loss_percent = [0, 10], rtt_ms = [20, 300]}},
+                 {{name = "crowd", count = 100, join_s = [10, 17], loss_percent = [0, 10], rtt_ms = [20, 300], expects_refusals = true}}])",
+                                                                bitrate_kbps, segment_duration_ms));
+  EXPECT_EQ(result.report.groups.at("early").skipped_segments, 0);
+  int admitted_count = 0;
+  for (const NodeIndex viewer : result.world.list_target_nodes("crowd"))
+    admitted_count += count_events<PlayedEvent>(result, viewer, 29s) > 0 ? 1 : 0;
+  EXPECT_GE(admitted_count, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Streams, SmallSegmentTest,
+                         testing::Values(std::pair(500, 100), std::pair(500, 250), std::pair(200, 100)));
 
 TEST(FullPoolTest, LatestViewersWaitAfterALossOfSeeders) {
   Scenario scenario = make_full_pool(1, 14);
@@ -74,7 +96,10 @@ TEST(FullPoolTest, BurstOfTheBitrateShedsNoViewer) {
     Scenario scenario = make_full_pool(seed, 16);
     scenario.stream.size_factors.resize(35, 1);
     scenario.stream.size_factors.resize(41, 2);
-    expect_no_shedding(scenario, 3);
+    // The later viewers bear the deficit, which costs two segments for each of the 30 if all share it.
+    const Report report = expect_no_shedding(scenario, 5);
+    EXPECT_LE(report.groups.at("early").skipped_segments, 17);
+    EXPECT_LE(report.total.skipped_segments, 66);
   }
 }
 
@@ -96,10 +121,21 @@ TEST(FullPoolTest, FirstSheddingEndsTheDeficitsOfARiseOfTheBitrate) {
   EXPECT_EQ(count_skipping_viewers(make_bitrate_rise(1), 45s), 0);
 }
 
-// Expected failure: until the rise has outlasted a burst, all viewers share its deficit.
+TEST(FullPoolTest, EarlyViewersSkipNothingAtARiseOfTheBitrateByTwoFifths) {
+  Scenario scenario = parse_scenario(R"(duration_s = 50
+      stream = {bitrate_kbps = 1150}
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 10}]
+      viewers = [{name = "early", count = 12, join_s = [0, 4], rtt_ms = 100, loss_percent = 2},
+                 {name = "late", count = 42, join_s = [10, 12], rtt_ms = 100, loss_percent = 2}])");
+  scenario.stream.size_factors.resize(25, 1);
+  scenario.stream.size_factors.resize(50, 1.42);
+  EXPECT_EQ(simulate_scenario(scenario).report.groups.at("early").skipped_segments, 0);
+}
+
+// Expected failure: a viewer asks for at most about twice its grants, which follow the mean of 16 segments.
 TEST(FullPoolTest, KnownIssueEarlyViewersSkipAtARiseOfTheBitrate) {
   const std::int64_t skip_count = simulate_scenario(make_bitrate_rise(1)).report.groups.at("early").skipped_segments;
-  EXPECT_LE(skip_count, 2 * 14);
+  EXPECT_LE(skip_count, 8);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skip_count, 0), "skip_count");
 }
 

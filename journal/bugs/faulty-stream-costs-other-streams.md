@@ -1,0 +1,16 @@
+# A faulty stream cost the viewers of other streams
+
+Found by an independent test of the limits. When an unwatched stream rose from 1.15 to 8.6 Mbit/s, the 130 viewers of another skipped 110 to 361 segments.
+After a threefold rise of a watched stream, the loss of two of eight seeders cost the other stream's viewers up to 110.
+
+**Cause.** The excess only limited the growth of that stream's viewers' grants. Its copies still preceded all viewers, its viewers' bursts had the usual priority, and its grants were never taken back.
+
+**Fix.** One rule, `StreamTable::must_yield`, applies to all clients of a stream above its admitted rate while another has media. Their bursts come after those of the other streams, except for restorations,
+and do not make the seeder report saturation to the others. Their grants count as free for the others' playing viewers and seeders, which take them at once, the latest viewer's first.
+A stream that is alone in its pool no longer yields: the empty default stream had counted as a second one.
+
+**Wrong guess.** I first required the other stream to be live. At its end, the faulty stream's earlier viewers then shed its viewers during their last segments.
+
+**Cost.** The faulty stream's copies lag in a full pool. In two simulated runs of 40 s, one of its segments each was published with four holders instead of five.
+
+**Tests.** `CopiesOfAFaultyStreamCostViewersOfAnotherNothing` and `FaultyStreamYieldsTheCapacityForAFailover`, which were expected failures. Both cases cost no skip on real processes.
