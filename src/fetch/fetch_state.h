@@ -2,13 +2,15 @@
 
 #include "fetch/message_budget.h"
 #include "fetch/network_state.h"
+#include "fetch/queue_backoff.h"
 #include "fetch/subscription.h"
 
 namespace braidcast {
 
 // What the client knows. The Fetcher owns it, and all other classes read it through a const reference.
 struct FetchState : NetworkState {
-  using NetworkState::NetworkState;
+  FetchState(const FetchPolicy& fetch_policy, std::uint64_t random_seed)
+      : NetworkState(fetch_policy, random_seed), queue_backoff(random_seed + 1) {}
 
   // Whether a new viewer would not start at `time` if it omits a later segment. It chose its first segment before an
   // overflow of its bursts lowered the rate.
@@ -23,6 +25,7 @@ struct FetchState : NetworkState {
   Subscription subscription;
   bool has_automatic_delay = false;  // The live delay follows the round trip.
   MessageBudget message_budget;      // A seeder never charges it.
+  QueueBackoff queue_backoff;
 };
 
 }  // namespace braidcast

@@ -211,6 +211,7 @@ ClientReport ViewerFetcher::take_unsent_report(const Path& path) {
 void ViewerFetcher::apply_status(TimePoint now, Path& path) {
   const Status& status = path.get_status();
   path.is_reliable() ? reliable_monitor_.add_status(now, path) : state_.link.add_status(now, path);
+  if (const std::optional<Duration> rtt = path.find_rtt_sample(now)) state_.queue_backoff.add_rtt(now, state_, *rtt);
   if (!receive_edge(now, status) && path.get_reputation().add_invalid_signature(now, get_verifier()))
     send_probe(now, path.get_endpoint(), 0);
   // A Status that has waited in the home link's queue shows what its sender held before that.
@@ -263,7 +264,45 @@ JobMonitor& ViewerFetcher::get_job_monitor() {
   return job_monitor_;
 }
 
+bool ViewerFetcher::update_queue_backoff(TimePoint now) {
+  if (state_.queue_backoff.update_state(now, state_)) {
+    // The estimates are those of the queue.
+    state_.link = LinkModel(state_.policy.rate_control, std::bit_cast<std::uint64_t>(phase_));
+    for (auto& path : state_.paths) {
+      path->record_pause(now);
+      path->get_estimates() = {};
+      path->get_estimates().add_rtt(state_.queue_backoff.get_last_rtt());
+    }
+    state_.link.update_rates(now, state_.paths, state_.subscription.profile.get_rate());
+  }
+  if (!state_.queue_backoff.is_active()) return false;
+  for (auto& path : state_.paths) get_job_table().release_jobs(*path);
+  get_job_table().finish_jobs(now, get_job_monitor());
+  update_senders();
+  for (const Download& download : state_.subscription.downloads)
+    get_job_table().set_abandonment(download.get_segment(), SkipReason::kCongestion);
+  return true;
+}
+
+void ViewerFetcher::send_backoff_poll(TimePoint now) {
+  const ClientState client_state{.is_playing = is_playing_};
+  for (auto& path : state_.paths) {
+    // Announcements would continue until the connection expires.
+    if (path->has_connection() && path->has_announcements()) send_message(now, *path, client_state);
+  }
+  if (now >= state_.queue_backoff.get_poll_time()) {
+    state_.queue_backoff.record_poll(now);
+    const auto path = std::ranges::min_element(state_.paths, {}, &Path::get_last_send_time);
+    if (path != state_.paths.end()) {
+      (*path)->get_liveness().schedule_poll();
+      send_message(now, **path, client_state);
+    }
+  }
+  schedule_timeout(state_.queue_backoff.get_poll_time());
+}
+
 void ViewerFetcher::update_jobs(TimePoint now) {
+  if (update_queue_backoff(now)) return;
   is_playing_ = is_playing_ || has_granted_stream(state_);
   state_.subscription.idle_time = std::max(compute_idle_time(now, state_, get_progress_time()), get_commit_due_time());
   schedule_timeout(outage_detector_.check_senders(now, state_, state_.paths));
@@ -296,6 +335,7 @@ void ViewerFetcher::update_reliable_jobs(TimePoint now) {
 }
 
 void ViewerFetcher::send_requests(TimePoint now) {
+  if (state_.queue_backoff.is_active()) return send_backoff_poll(now);
   // While commits are overdue, only announcements show the segments that can be fetched ahead of them. A successor's
   // epoch is itself one. Without any sender, the home link is the likelier cause.
   const TimePoint overdue_time = std::min(get_last_packet_time() + kMaxIdleDuration, get_commit_due_time());

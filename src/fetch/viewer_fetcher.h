@@ -49,6 +49,7 @@ class ViewerFetcher final : public Fetcher {
 
   void set_latest_start_time(TimePoint time) { state_.subscription.latest_start_time = time; }
   void mark_automatic_delay() { state_.has_automatic_delay = true; }
+  void add_handshake_rtt(TimePoint now, Duration rtt) { state_.queue_backoff.add_rtt(now, state_, rtt); }
   void hold_sustained_rate() { state_.subscription.profile.hold_sustained_rate(); }
   // Counts a segment for the next report to a sender.
   void report_segment(bool is_played);
@@ -76,6 +77,9 @@ class ViewerFetcher final : public Fetcher {
   void update_senders() override;
   JobMonitor& get_job_monitor() override;
   void update_jobs(TimePoint now) override;
+  // Returns whether the viewer backs off, and so must create no job.
+  bool update_queue_backoff(TimePoint now);
+  void send_backoff_poll(TimePoint now);
   void poll_next_sender(TimePoint now);
   void update_reliable_jobs(TimePoint now);
   void send_requests(TimePoint now) override;

@@ -88,6 +88,10 @@ void SenderSelector::record_session_end(TimePoint now, const Endpoint& seeder) {
 
 void SenderSelector::update_senders(TimePoint now, bool is_playing, bool has_playout_begun) {
   senders_.get_contact().record_receipts(now);
+  if (state_.queue_backoff.is_active()) {
+    next_timeout_ = now + kUpdateInterval;
+    return;
+  }
   const TimePoint site_check_time = site_monitor_.check_sites(now, fetcher_);
   // Replacing senders or moving their shares would add to the backlog of all. A viewer that has already evicted
   // some cannot catch up without their replacements.

@@ -299,6 +299,7 @@ void Viewer::handle_welcome(TimePoint now, const ConnectionOffer& offer, const W
   fetcher_.get_quality_meter().record_stream_state(welcome.has_open_stream);
   playout_->add_welcome(now, welcome);
   playout_->add_offer(offer);
+  fetcher_.add_handshake_rtt(now, offer.rtt);
   ConnectionOffer remaining_offer = offer;
   if (fetcher_.get_paths().empty() && !fetcher_.is_playing() &&
       offer_reporter_.add_offer(now, offer, make_credential(config_, config_.token))) {

@@ -199,7 +199,8 @@ LinkForecast forecast_link(TimePoint now, const FetchState& state) {
 SegmentForecasts select_by_host_load(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts) {
   SegmentForecasts selection;
   std::ranges::copy_if(forecasts, std::back_inserter(selection), [&](const SegmentForecast& forecast) {
-    return !state.overload_control.is_omitted(now, state, *forecast.download);
+    return !state.overload_control.is_omitted(now, state, *forecast.download) &&
+           !state.queue_backoff.is_omitted(*forecast.download);
   });
   return selection;
 }
