@@ -24,11 +24,10 @@ None has been reproduced or traced. Each was seen once unless stated.
 
 - A viewer that joined during a still picture recorded no keyframe at all (`join_during_still_picture_lacks_keyframe`, on a busy machine; its rerun passed).
 - In a rolling upgrade with a key replacement at the same address, old seeders learned the key late, and viewers skipped 1 s. Six other upgrades skipped nothing.
-- A second `--replaces` of the same old key cost every running viewer 1 s.
-- An RTP sender that restarts with the same SSRC and sequence numbers gets false gap bounds, in 0.4.0 too.
+- A second `--replaces` of the same old key cost every running viewer 1 s. That makes three keys, and the runbook permits two at a time.
+- An RTP sender that restarts with the same SSRC and sequence numbers gets false gap bounds, in 0.4.0 too. Twelve later runs, with the same clip or another and pauses of 0.1 to 3 s, had true bounds.
 - A video-only slide show over RTMP has a false gap that 0.4.0 lacks. It was later repeated: with 2 or 5 s between pictures, both versions give gaps with a minimum of 0, as the manual says of any silence of over 1 s. In 20 s, 0.4.0 gave 1 to 3 and this version 2 to 4.
 - An RTMP takeover reported 898 ms for 1,960 ms of missing media, within its bounds.
-- A live feed, a stopped file and a live feed again reported a skip of 10 s for about 2 s.
 - A pause of the pool for 625 s on a file gave 128 skips of 8 ms for one segment.
 - A standby that was 5 s late took over and published nothing for 10 s, on saturated cores.
 - SIGKILL between a recorder's write and its event left a recorded segment without a `played` event.

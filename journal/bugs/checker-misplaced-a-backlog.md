@@ -8,4 +8,7 @@ Found by the searches, and blamed on the checker from the logs alone ([unknown-l
 
 **Result.** Seed 3000700 has no violation. The repeat of seed 3000455 of `copies` remains, and is real: both publishers restarted within one iteration.
 
-**Test.** `PublisherRecorderTest.ArrivalTimeLocatesABacklogThatEndsBeforeTheNewestInput`.
+**A second cause.** The simulated feed gave a process that starts in filler or a still picture a timestamp, which the segmenter cannot have. Its first commit then passed for regular, and a successor signed a false bound
+(seed 3100647 of `copies`, with a named stream). Such segments now have none.
+
+**Tests.** `ContinuitySeedTest.EarlyCopyOfFillerHasTrueBoundsAfterAFirstCommit` and `PublisherRecorderTest.ArrivalTimeLocatesABacklogThatEndsBeforeTheNewestInput`.

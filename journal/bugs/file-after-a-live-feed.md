@@ -12,7 +12,11 @@ A digest that matches at a commit's timestamp gives the displacement of the whol
 
 The first version asked the reader for one segment at a time, which a reader that works in batches did at real time, so the search met its timeout. A probe now asks for 2 s.
 
-**Cost.** A fallback file with other content takes over after the search, once for each live run.
+Plain halving took 1.5 to 1.7 s in a file of 650 MB. Placing three of four probes by the bitrate takes 0.4 to 0.5 s (real processes, one run each, on a busy machine).
+
+**Cost.** A fallback file with other content takes over that much later, once for each live run.
+
+A lead of an independent test, a skip of 10 s for 2 s after a live feed, its file and the live feed again, no longer shows: that run on real processes reports 2 s.
 
 **Not fixed.** A bisection can miss the commit in a file whose timestamps jump backward. A scan of the whole file was removed earlier, because it stopped the stream for as long as it took to read.
 

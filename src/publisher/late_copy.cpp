@@ -60,6 +60,8 @@ std::optional<bool> detect_very_late_copy(const SuccessionContext& context, cons
       std::find_if(segments.rbegin(), segments.rend(), [](const auto& each) { return each.end_timestamp != 0; });
   const std::optional<Duration> step = last != segments.rend() ? measure_step(newest, *last) : std::nullopt;
   if (!step || context.config.file || record.lock || context.tracker.is_looping()) return false;
+  // A known lag outweighs timestamps that may be those of a loop.
+  if (record.known_lag && newest.flags.has_irregular_timestamps) return false;
   const Duration interval = last->get_ingest_time() - record.get_expected_time() - newest.duration;
   if (const Duration lag = interval - *step; lag <= kUnknownLag.max || lag > kMaxComparedLag) return false;
 

@@ -31,13 +31,13 @@ std::optional<bool> SegmentSearch::compare_range(const InputBuffer& buffer, cons
 }
 
 SearchResult SegmentSearch::search_input(const InputBuffer& buffer, const MacKey& key, const Commit& commit,
-                                         TimePoint expected_time) {
+                                         TimePoint expected_time, Duration known_lag) {
   for (const InputSegment& segment : buffer.get_segments()) {
     if (commit.media_size == 0) break;
     scan_start_time_ = std::min(scan_start_time_, segment.get_ingest_time());
     if (segment.get_ingest_time() <= expected_time + kUnknownLag.max) scan_segment(buffer, key, commit, segment);
     scan_time_ = segment.find_arrival_time(scan_offset_);
-    if (segment.input_run_start_time <= std::max(expected_time, scan_start_time_)) {
+    if (segment.input_run_start_time <= std::max(expected_time + known_lag, scan_start_time_)) {
       covered_start_time_ = std::max(segment.input_run_start_time, scan_start_time_);
       covered_end_time_ = scan_time_;
     }

@@ -14,8 +14,9 @@ class SegmentSearch {
   std::optional<bool> compare_range(const InputBuffer& buffer, const MacKey& key, const Commit& commit,
                                     InputOffset offset);
   // Searches the new input. A copy without lag would have delivered the segment's first byte at `expected_time`.
-  SearchResult search_input(const InputBuffer& buffer, const MacKey& key, const Commit& commit,
-                            TimePoint expected_time);
+  // The covered lags are those of the input's run that has `known_lag`.
+  SearchResult search_input(const InputBuffer& buffer, const MacKey& key, const Commit& commit, TimePoint expected_time,
+                            Duration known_lag);
 
   // The arrival of the first byte that has yet to be compared.
   [[nodiscard]] TimePoint get_scan_time() const { return scan_time_; }

@@ -151,7 +151,9 @@ void StreamTracker::update_live_lock(TimePoint now, Record& record, LockContext 
   const Commit& commit = record.commit;
   remove_refuted_alignments(record);
   if ((record.lock && record.lock->evidence == Evidence::kProven) || buffer_.get_segments().empty()) return;
-  SearchResult result = record.search.search_input(buffer_, config_.digest_key, commit, record.declared_time);
+  const Duration expected_lag = context.known_lag.value_or(0s);
+  SearchResult result =
+      record.search.search_input(buffer_, config_.digest_key, commit, record.declared_time, expected_lag);
   record.is_repeated |= result.matches.size() > 1 && commit.duration >= kCutTolerance && commit.media_size >= kHeadSize;
   const bool is_last_run =
       record.declared_time + result.covered_lags.max >= buffer_.get_segments().back().input_run_start_time;
@@ -177,7 +179,6 @@ void StreamTracker::update_live_lock(TimePoint now, Record& record, LockContext 
     result.covered_lags = {};
   record.lock = update_lock(std::move(record.lock), commit, result, context);
 
-  const Duration expected_lag = context.known_lag.value_or(0s);
   path.is_contradicted |= refuted_lags.covers_window(expected_lag, kDatingTolerance);
   if (record.lock) {
     const Duration lag = record.lock->get_latest().lag;

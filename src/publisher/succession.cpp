@@ -250,7 +250,8 @@ class Planner {
     if (is_behind() && (buffer_.has_ended() || context_.now >= predecessor_.max_end_time + kMaxCopyLag)) return false;
     const Record* compared = context_.tracker.find_record([&](const Record& each) {
       return is_recent(each.commit) &&
-             (each.location || each.search.has_match() || covers_timestamps(buffer_, each.commit));
+             (each.location || each.search.has_match() ||
+              (has_predecessors_clock(each.commit) && covers_timestamps(buffer_, each.commit)));
     });
     return compared == nullptr || compared->location || compared->search.has_match() ||
            (context_.tracker.is_input_remuxed() && has_remuxed_copy());
@@ -259,6 +260,12 @@ class Planner {
   [[nodiscard]] bool is_recent(const Commit& commit) const {
     return commit.descriptor.timeline == commit_.descriptor.timeline &&
            commit_.descriptor.position - commit.descriptor.position <= 2 * kMaxCopyLag;
+  }
+
+  // Before a restart of the encoder, a copy too has other bytes at the same timestamps.
+  [[nodiscard]] bool has_predecessors_clock(const Commit& commit) const {
+    const Duration distance = commit_.get_end_position() - commit.get_end_position();
+    return abs(compute_timestamp_step(commit, commit_.end_timestamp, distance).value_or(0s)) <= kDatingTolerance;
   }
 
   // One segment suffices, because a copy may have interleaved the tracks of the others differently.

@@ -69,7 +69,7 @@ FeedInput::SegmentEnd PublisherFeed::finish_segment() {
   const OpenSegment segment = std::exchange(segment_, std::nullopt).value();
   const Duration end_time = media_end_time_.value();
   return {segment.flags, end_time - segment.media_start_time,
-          compute_timestamp(source_, source_.get_encoder(settings_.publisher_index), end_time)};
+          has_timestamp_ ? compute_timestamp(source_, source_.get_encoder(settings_.publisher_index), end_time) : 0};
 }
 
 FeedInput PublisherFeed::read_input(Duration now, bool is_lost) {
@@ -112,6 +112,8 @@ FeedInput PublisherFeed::read_input(Duration now, bool is_lost) {
   input.position = {source_.get_encoder(settings_.publisher_index), get_offset(frame)};
   input.media = source_.generate_media(input.position, get_offset(frame + 1) - get_offset(frame));
   log_.add_input(input.position, std::ssize(input.media), starts_segment);
+  has_timestamp_ |= source_.find_period(EncoderAction::kStill, media_time) == nullptr &&
+                    source_.find_period(EncoderAction::kFiller, media_time) == nullptr;
   media_end_time_ = media_time + source_.get_frame_duration();
   return input;
 }

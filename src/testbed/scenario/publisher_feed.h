@@ -76,6 +76,7 @@ class PublisherFeed final : public ScenarioInput {
   Settings settings_;
   std::int64_t frame_index_ = 0;
   bool is_receiving_ = false;               // The encoder's current segment has arrived whole so far.
+  bool has_timestamp_ = false;              // A frame has arrived that is no filler or still picture.
   Duration timely_read_time_{};             // The latest arrival that the process read without a pause.
   std::optional<Duration> media_end_time_;  // Of the latest frame that arrived.
   std::optional<OpenSegment> segment_;

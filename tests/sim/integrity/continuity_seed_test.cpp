@@ -523,5 +523,121 @@ TEST(ContinuitySeedTest, StallOfALoopHasTrueBoundsAfterASplit) {
   expect_true_reports(kText);
 }
 
+void expect_no_continuity_defect(std::string_view scenario_text) {
+  const Report report = simulate_scenario(scenario_text).report;
+  for (const std::string kind :
+       {"repetitions", "unreported_losses", "false_bounds", "wide_bounds", "wrong_skip_sums", "needless_breaks"})
+    EXPECT_EQ(report.diagnostics.at("continuity/defects/" + kind), 0) << kind;
+  EXPECT_GT(report.diagnostics.at("continuity/checked_gap_count"), 0);
+}
+
+TEST(ContinuitySeedTest, RestartOnOneFlowTakesNoLoopForAVeryLateCopy) {
+  constexpr std::string_view kText = R"(
+    seed = 3100005
+    duration_s = 30
+    encoder = [
+      {action = "loop", at_s = 0, duration_s = 30, period_s = 2.8},
+    ]
+    seeders = [
+      {name = "east_edge", count = 3, upload_cap_mbps = 50},
+      {name = "west_edge", count = 3, upload_cap_mbps = 50},
+    ]
+    viewers = [
+      {name = "late", count = 1},
+    ]
+    faults = [
+      {at_s = 11.61, duration_s = 9.45, action = "kill", target = "active_publisher"},
+    ]
+    [publisher]
+    feed_transport = "rtp"
+  )";
+  expect_no_continuity_defect(kText);
+}
+
+TEST(ContinuitySeedTest, CommitsFromBeforeAnEncoderRestartDoNotRefuteACopy) {
+  constexpr std::string_view kText = R"(
+    seed = 3100196
+    duration_s = 38
+    encoder = [
+      {action = "restart", at_s = 8.31, duration_s = 0.45},
+    ]
+    seeders = [
+      {name = "east_edge", count = 3, upload_cap_mbps = 50},
+      {name = "west_edge", count = 3, upload_cap_mbps = 50},
+    ]
+    viewers = [
+      {name = "late", count = 1},
+    ]
+    faults = [
+      {at_s = 3.92, duration_s = 3.31, action = "lose_feed", target = "standby"},
+      {at_s = 15.88, duration_s = 0.88, action = "stop", target = "publisher"},
+      {at_s = 15.88, action = "stop", target = "standby"},
+    ]
+    [publisher]
+    standby = true
+    standby_offset_ms = -824
+  )";
+  expect_no_continuity_defect(kText);
+}
+
+TEST(ContinuitySeedTest, EarlyCopyOfFillerHasTrueBoundsAfterAFirstCommit) {
+  constexpr std::string_view kText = R"(
+    seed = 3100647
+    duration_s = 19
+    encoder = [
+      {action = "filler", at_s = 11, duration_s = 7},
+      {action = "stall", at_s = 14.32, duration_s = 1.52},
+    ]
+    seeders = [
+      {name = "east_edge", site = "east", count = 3, upload_cap_mbps = 50, rtt_ms = [0, 20]},
+      {name = "west_edge", site = "west", count = 3, upload_cap_mbps = 50},
+    ]
+    viewers = [
+      {name = "home", count = 3, loss_percent = [0, 3], rtt_ms = [20, 150]},
+    ]
+    faults = [
+      {at_s = 10.13, duration_s = 7.57, action = "kill", target = "east", count = "all"},
+      {at_s = 10.13, duration_s = 7.57, action = "kill", target = "west", count = "all"},
+    ]
+    streams = [
+      {name = "league/match"},
+    ]
+    [publisher]
+    site = "east"
+    standby = true
+    standby_site = "west"
+    standby_offset_ms = -3866
+  )";
+  expect_no_continuity_defect(kText);
+}
+
+TEST(ContinuitySeedTest, KnownLagProvesAMatchAfterALossOfTheFeed) {
+  constexpr std::string_view kText = R"(
+    seed = 3100373
+    duration_s = 41
+    encoder = []
+    seeders = [
+      {name = "east_edge", count = 3, upload_cap_mbps = 50},
+      {name = "west_edge", count = 3, upload_cap_mbps = 50},
+    ]
+    viewers = [
+      {name = "late", count = 1},
+    ]
+    faults = [
+      {at_s = 30.74, duration_s = 0.23, action = "kill", target = "active_publisher"},
+      {at_s = 37.4, duration_s = 2.01, action = "lose_feed", target = "active_publisher"},
+      {at_s = 38.87, action = "stop", target = "active_publisher"},
+    ]
+    streams = [
+      {name = "league/match"},
+    ]
+    [publisher]
+    standby = true
+    feed_transport = "rtp"
+    standby_offset_ms = 7152
+  )";
+  expect_no_continuity_defect(kText);
+}
+
 }  // namespace
 }  // namespace braidcast

@@ -237,13 +237,13 @@ TEST(SuccessionTest, OtherFileWithTheTimestampsOfALiveFeedPlaysFromItsStart) {
 
 // The bisection needs timestamps that ascend throughout the file.
 TEST(SuccessionTest, KnownIssueFileWhoseTimestampsJumpRepeatsALiveFeedThatWasJoinedLater) {
-  const PublisherPlan feed{.input_duration = 40s, .timestamp_reset_position = 18s};
-  SuccessionPlan plan{{feed, feed}, 62s};
+  const PublisherPlan feed{.input_duration = 40s, .timestamp_reset_position = 25s};
+  SuccessionPlan plan{{feed, feed}, 82s};
   plan.publishers[0].start_time = 3s;
-  plan.publishers[0].kill_time = 16'500ms;
+  plan.publishers[0].kill_time = 36'500ms;
   plan.publishers[1].kind = kFile;
-  plan.publishers[1].start_time = 17s;
-  EXPECT_EQ(sum_played_duration(simulate_succession(plan), 0), 13s + 40s);
+  plan.publishers[1].start_time = 37s;
+  EXPECT_EQ(sum_played_duration(simulate_succession(plan), 0), 33s + 40s);
   GTEST_SKIP() << "expected failure: the file plays from its start";
 }
 
