@@ -36,7 +36,7 @@ void OfferReporter::observe_datagram(const Datagram& datagram, const Paths& path
 
 void OfferReporter::keep_connection(ClientConnection connection) {
   if (connections_.size() == kFinalReportCopyCount) connections_.erase(connections_.begin());
-  connections_.push_back(std::move(connection));
+  connections_.push_back(connection);
 }
 
 TimePoint OfferReporter::compute_report_time() const {
