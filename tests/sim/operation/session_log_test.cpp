@@ -129,26 +129,33 @@ TEST_F(SessionLogTest, LinkOutageIsNotBlamedOnTheDevice) {
   for (const AudienceJson& incident : incidents) EXPECT_NE(incident["cause"], "device");
 }
 
+// The seeder that gets a viewer's reports leaves its senders shortly before the switch, for some of the viewers.
 TEST_F(SessionLogTest, EachSwitchLogsAFinalReportAlsoAfterTheLossOfItsRecipient) {
-  Viewer& viewer = start_viewer(kViewerPort, {3}, make_token(7));
-  Random random(1);
-  for (int count = 0; count < 60; ++count) {
-    advance_time(from_seconds(random.draw_between(1, 6)));
-    if (count % 4 == 3) {
-      const int port = 3 + count / 4 % (kSeederCount - 2);
-      kill_node(port);
-      start_seeder(port, {.peers = make_endpoints({1, 2}), .session_sink = this});
-      advance_time(from_seconds(random.draw_between(0.7, 1.5)));
+  constexpr int kViewerCount = 10;
+  constexpr int kRoundCount = 6;
+  std::vector<Viewer*> viewers;
+  for (int index = 0; index < kViewerCount; ++index)
+    viewers.push_back(&start_viewer(kViewerPort + index, {1, 2}, make_token(7)));
+  for (int round = 0; round < kRoundCount; ++round) {
+    advance_time(4s);
+    const int port = 3 + round % (kSeederCount - 2);
+    kill_node(port);
+    Seeder& seeder = start_seeder(port, {.peers = make_endpoints({1, 2})});  // Without a log.
+    seeder.begin_shutdown(get_time());
+    advance_time(500ms);
+    for (Viewer* viewer : viewers) {
+      advance_time(100ms);
+      viewer->switch_stream(get_time(), round % 2 == 0 ? "league/b" : "league/a");
     }
-    viewer.switch_stream(get_time(), count % 2 == 0 ? "league/b" : "league/a");
+    kill_node(port);
+    start_seeder(port, {.peers = make_endpoints({1, 2}), .session_sink = this});
   }
-  advance_time(5s);
-  stop_viewer(viewer);
+  advance_time(3s);
   std::set<std::uint64_t> session_ids;
   for (const SessionRecord& record : records) {
     if (record.report.is_final) session_ids.insert(record.report.session_id);
   }
-  EXPECT_EQ(session_ids.size(), 61);
+  EXPECT_EQ(session_ids.size(), kViewerCount * kRoundCount);
 }
 
 TEST_F(SessionLogTest, SessionBeforeASwitchIsLoggedWithoutItsFinalReport) {
