@@ -11,4 +11,4 @@ At a switch, the viewer first selects a recipient that is open. Keeping denied c
 
 **Tests.** `SessionLogTest.ExpiryIsTheEndOfTheSession` and `EachSwitchLogsAFinalReportAlsoAfterTheLossOfItsRecipient`.
 
-**Real processes.** With 100 viewers of `load` that switch about every 5 s, 3 of 1,023 sessions lacked a final report before the change, and 0 of 1,056 after it, in one run each. That alone is weak evidence. Six revoked viewers now lack no segment.
+**Real processes.** With 300 viewers of `load` that switch about every 5 s, 33 of 3,135 and 18 of 3,148 sessions lacked a final report before the change, and 0 of 3,164 and 0 of 3,146 after it, in alternating runs. Six revoked viewers now lack no segment.

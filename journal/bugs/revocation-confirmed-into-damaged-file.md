@@ -14,6 +14,7 @@ A full disk, a missing table and a later schema now each get their own advice in
 
 **Test.** `ConfirmsOnlyIntoAFileThatItCanLoad`.
 
-**CPU time.** With a file of 21.7 MB, a seeder takes 108 ms of CPU time for each `revoke`, against 12 ms with 0.4.0 (one run of ten commands each, on a busy machine). That is about two checks, on the storage thread.
+**CPU time.** With a file of 21.7 MB, a seeder took 69, 76 and 103 ms of CPU time for each `revoke`, against 10 to 13 ms with 0.4.0 (three alternating runs of ten commands, on a busy machine). A submission and its relayed copy often caused two checks.
+The storage thread now waits 10 ms before a pass, which gave 50, 54 and 70 ms. That is one check, and delays each confirmation by as long as the wait. Skipping the second check by the file's change time was rejected for the reason above.
 The profile is flat: 39% kernel, mostly reads, 27% SQLite, and the rest decoding and comparing. A page cache that holds the whole file gained nothing in the `sqlite3` shell: 90 ms against 81 ms for one check.
 Merely reading the file takes 6 ms. Approaching that needs checksums of all pages, and a VFS that tells SQLite's own writes from foreign ones, which was not built. Submissions that arrive during a check share the next one, so the cost is bounded by one thread.

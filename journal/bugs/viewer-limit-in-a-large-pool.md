@@ -12,7 +12,7 @@ Recorded with [the design](../tokens.md#viewer-limit): among 3,000 simulated see
 | 3,000 | 4% | 40% |
 | 8,000 | 0.3% | 8% |
 
-The real reporter reached 31 of 100 tokens among 3,000 members, in its unit test. The simulation of a whole pool was not repeated.
+The real reporter reached 31 of 100 tokens among 3,000 members in its unit test, and 4 before the change. The simulation of a whole pool was not repeated.
 Letting a counter forward to its own best member was rejected by calculation: about the first 23 of 3,000 ranks know no better one. One member that all seeders know would have to count the whole audience.
 
 **Cost.** About 120 bytes a second for each connection of a limited token, and eight times the counters' entries, only in such pools.

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kCheckInterval = 250ms;
 constexpr Duration kRetryInterval = 1s;
+// Each pass checks the whole file, and a revocation arrives both directly and through peers.
+constexpr Duration kBatchDelay = 10ms;
 
 std::string_view select_remedy(const std::exception& error) {
   using Kind = SqliteError::Kind;
@@ -66,6 +68,7 @@ void RevocationDatabase::run_thread(const std::stop_token& stop) {
       std::unique_lock lock(mutex_);
       change_.wait_for(lock, stop, remedy.empty() ? kCheckInterval : kRetryInterval,
                        [&] { return remedy.empty() && requested_sync_ > finished_sync_; });
+      if (requested_sync_ > finished_sync_) change_.wait_for(lock, stop, kBatchDelay, [] { return false; });
       is_last_pass = stop.stop_requested();
       const std::uint64_t sync_number = requested_sync_;
       const std::vector<RevocationPointer> new_revocations = std::exchange(new_revocations_, {});
