@@ -134,6 +134,7 @@ TEST_F(SessionLogTest, EachSwitchLogsAFinalReportAlsoAfterTheLossOfItsRecipient)
   constexpr int kViewerCount = 10;
   constexpr int kRoundCount = 6;
   std::vector<Viewer*> viewers;
+  viewers.reserve(kViewerCount);
   for (int index = 0; index < kViewerCount; ++index)
     viewers.push_back(&start_viewer(kViewerPort + index, {1, 2}, make_token(7)));
   for (int round = 0; round < kRoundCount; ++round) {
@@ -177,6 +178,7 @@ TEST_F(SessionLogTest, ViewersThatAFullPoolNeverServesHaveSessions) {
     advance_time(3s);
   }
   std::vector<Viewer*> viewers;
+  viewers.reserve(kViewerCount);
   for (int index = 0; index < kViewerCount; ++index) {
     viewers.push_back(&start_viewer(kViewerPort + index, {3}, make_token(index + 1)));
     advance_time(200ms);
