@@ -238,3 +238,9 @@ to the 27 machines' seeders, which one run cannot separate.
 datagrams, of which there are 3.2 times as many as in the bare load. [test-day-settings.md](test-day-settings.md#what-stands-in-the-way-of-12-times-the-limit) shows that fewer datagrams alone cannot close that gap.
 
 The run used 250 core-hours, of which the start of the machines took 140. It was not repeated, because it misses the target by a factor of 2,800.
+
+## The request bound and the queue backoff on real machines
+
+The question: the second table's run skipped 2.8%, and 99% of that was on 27 machines whose software network queued datagrams for a second. Since then the viewer has a [bound on its requests](message-budget.md) (a2c74264) and a
+[backoff behind a shared queue](bugs/shared-queue-collapse.md) (a5434347), and the seeders have changed. Does that help on real machines, and does it cost anything? One machine cannot answer that, because the queue is in the
+machines' network. The smallest cluster that saturates, 38 machines of 2 cores, runs the old and the new version alternately. 500 machines follow only if the new one is clearly better there.
