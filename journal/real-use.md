@@ -46,7 +46,7 @@ While a playing viewer lacks grants and bursts wait for the cap, a seeder delays
 The order alone gained little, because a viewer limits itself to its grants when it sees saturation. A long delay wastes the earlier viewers' buffers, which absorb a short deficit.
 
 - The first condition for a deficit was a utilization over 95%. It passed in the simulator, and the four earliest viewers still skipped 0 to 3 segments in one run on real processes.
-  I suspect the reserve, which only real processes close after a shedding. With partial grants as the condition, they skip none.
+  I suspect the reserve, which only real processes close after a shedding. With partial grants as the condition and a delay of 1 s, they skipped none in two runs.
 - Partial grants also follow a restart of the pool, where the order raised the late skips from about 55 to 85 and more. They now count only on connections that are 8 s old.
 - After a shedding, the order made the latest remaining viewers skip for 5 s more, so it then pauses.
 - Earlier viewers asked each sender for all that they lacked, got twice their demand, and made 24 viewers lose their grants where 14 had to. Viewers of middle age then waited while the latest played.
@@ -56,8 +56,15 @@ The order alone gained little, because a viewer limits itself to its grants when
 **Cost.** In a burst of twice the bitrate for 6 s, the 30 viewers skip 56 segments as before, but the latest skip up to 4 instead of 3, and the 14 earliest 10 instead of 27.
 `BurstOfTheBitrateShedsNoViewer` permitted three to each, 90 in all. It now permits five to each, 17 to the earliest together, and 66 in all. No delay that I tried, from 0.45 s up, kept all at three.
 
-**Open.** The remaining skips of the earliest viewers need a delay of 2 s, which doubles or triples the skips of a short deficit. A delay that follows the size of the deficit is untried.
+**Open.** With the kept values, the four earliest viewers skipped 3, 0, 0 and 1 segments after a rise of 40% in four runs on real processes, on an overloaded machine. The one skip that I timed
+was of a segment from 8 s after the rise, just before the shedding. Once the later sessions' queue exceeds 0.6 s, the earliest wait too. A delay of 2 s times the cube root of the rank would lengthen only their lead, and is untried.
+
+The remaining skips of the earliest viewers need a delay of 2 s, which doubles or triples the skips of a short deficit. A delay that follows the size of the deficit is untried.
 
 ## Skips are the last evidence
 
 No model covers every cause, so a viewer that has kept skipping for 20 s behind saturated senders waits, whatever its grants. One that was shed does so after 3 s.
+
+**Open.** A viewer that has lost its grants without being shed can skip for 20 s without a reason in its log, because each small offer restarts the timer of its deficit. In `FaultyStreamYieldsTheCapacityForAFailover`, viewers of the faulty
+stream that were never told to wait skipped 163 and 138 segments. Treating under half of the stream's rate at full seeders like a shedding left 43 and 27. It was measured together with the attempt in
+[shed-viewers-return-late.md](bugs/shed-viewers-return-late.md#still-open-beside-a-waiting-crowd), and is not kept because the other tests did not run with it.

@@ -35,3 +35,13 @@ or hold grants and still skip; new sessions are served after the others' backlog
 
 None ends the late skips, and the second removes what protects an audience from a crowd, so none was kept.
 `KnownIssueCpuShortageTest.ShedViewersOfASharedCoreReturnLate` shows it.
+
+## Still open beside a waiting crowd
+
+A shed viewer begins a new session, and competes with the viewers that have never played. In a simulation, six seeders with 380 viewers lose half of their CPU time for 5 s, while 400 more join.
+16 s after the CPU has returned, 130 and 91 of the 380 still wait on two seeds, and 198 and 149 of the crowd play. Where only the caps are short, the shorter retries suffice, and all earlier viewers return.
+
+In one attempt, a shed viewer kept its session's age and marked its Hellos. For 60 s after a shedding, a seeder offered new viewers nothing within 1 s of such a Hello. 63 and 115 still waited, so it was not kept.
+I did not trace why. A seeder that lacks CPU time drops most Hellos before it has verified them, so it may not see the marks.
+
+`CpuOverloadTest.KnownIssueCrowdTakesTheCapacityOfShedViewers` shows it.

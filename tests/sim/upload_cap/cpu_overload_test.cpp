@@ -145,6 +145,24 @@ TEST(CpuOverloadTest, KnownIssueCrowdThatIdleSeedersOfOneCoreAdmitIsShedAgain) {
     GTEST_SKIP() << "expected failure: " << skip_count << " skips of early viewers, and " << playing_count << " play";
 }
 
+// Expected failure: a shed viewer has no precedence over those that have never played.
+TEST(CpuOverloadTest, KnownIssueCrowdTakesTheCapacityOfShedViewers) {
+  const SimulationResult result = simulate_scenario(R"(duration_s = 30
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 2e4, cpu_cores = 0.025, receive_buffer_datagrams = 1000}]
+      viewers = [{name = "early", count = 380, join_s = [0, 5], rtt_ms = [10, 100], expects_refusals = true},
+                 {name = "crowd", count = 400, join_s = [11, 13], rtt_ms = [10, 100], expects_refusals = true}]
+      faults = [{at_s = 9, duration_s = 5, action = "set_cpu", target = "edge", count = 6, cpu_share_percent = 50}])");
+  const NodeRange early_viewers = result.world.find_group("early");
+  int waiting_count = 380;
+  for (const NodeEvent& event : result.events) {
+    if (std::holds_alternative<PlayedEvent>(event.event) && early_viewers.contains_node(event.node) &&
+        event.time > 29s && event.time <= 30s)
+      --waiting_count;
+  }
+  ASSERT_LE(waiting_count, 380 / 2);
+  if (waiting_count > 0) GTEST_SKIP() << "expected failure: " << waiting_count << " early viewers wait";
+}
+
 TEST(CpuOverloadTest, UnansweredViewerOutlastsARunOfLossesAndThenBacksOff) {
   const auto count_hellos = [](int watch_s) {
     return watch_s * simulate_scenario(fmt::format(R"(duration_s = 32
