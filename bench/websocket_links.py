@@ -12,9 +12,10 @@ import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
 
+from fanout.links import MATCH_LINKS
 from harness.environment import Row, create_parser, get_braidcast_path, run_benchmark, write_results
 from harness.link import EmulatedLink, LinkClass
 from harness.pool import STARTUP_TIME_S, Pool
@@ -30,6 +31,7 @@ JOIN_DELAY_S = 5  # After the stream's start.
 JOIN_DURATION_S = 2
 PAUSE_DURATION_S = 6
 MEASUREMENT_DELAY_S = 8  # From the first join until all viewers have caught up.
+SLOW_START_DURATION_S = 15  # From the first join until all connections have left their slow start.
 
 
 @dataclass(frozen=True)
@@ -42,6 +44,7 @@ class Case:
 CASES = {"clean": Case(LinkClass(0, 30, downlink_mbps=20), 0, 1.2),
          "2%": Case(LinkClass(2, 100, downlink_mbps=20), 0, 1.2),
          "5%": Case(LinkClass(5, 150, downlink_mbps=20), 0, 1.2),
+         "match": Case(LinkClass(loss_percent=0, **asdict(MATCH_LINKS)), 0.001),
          "10%": Case(LinkClass(10, 300, downlink_mbps=20), 0.01),
          "10%-100ms": Case(LinkClass(10, 100, downlink_mbps=20), 0.01),
          "10%-8mbps": Case(LinkClass(10, 300, downlink_mbps=8), 0.15),
@@ -98,9 +101,12 @@ def run_case(arguments: argparse.Namespace, executable: Path, name: str) -> Row:
     is_met = (report["skip_ratio"] <= case.max_skip_ratio and wire_ratio <= case.max_wire_ratio
               and not any(report["violations"].values()))
     return {"case": name,
-            "link": f"{case.link.loss_percent:g}%, {case.link.rtt_ms:g} ms, {case.link.downlink_mbps:g} Mbit/s",
+            "link": "various" if case.link.max_rtt_ms else
+                    f"{case.link.loss_percent:g}%, {case.link.rtt_ms:g} ms, {case.link.downlink_mbps:g} Mbit/s",
             "skipped": f"{report['skipped_segments']} of {report['viewer_segments']}",
             "before the start": report["skips_by_reason"].get("not_started", 0),
+            f"after {SLOW_START_DURATION_S} s": sum(count for second, count in report["skips_by_second"].items()
+                                                    if int(second) >= SLOW_START_DURATION_S),
             "skipped %": round(100 * report["skip_ratio"], 2), "wire bytes per media byte": round(wire_ratio, 3),
             "startup ms": "{p50:.0f}, p99 {p99:.0f}".format(**report["startup_ms"]),
             "limit": "met" if is_met else "MISSED"}

@@ -23,6 +23,11 @@ class LinkClass:
     queue_ms: float = 100
     downlink_trace: Path | None = None  # Replaces downlink_mbps, and queue_kb then replaces the downlink's queue_ms.
     queue_kb: float = 750
+    # With a link for each address, each draws a value between a field and its nonzero `max_` counterpart.
+    max_downlink_mbps: float = 0
+    max_rtt_ms: float = 0
+    max_loss_percent: float = 0
+    jitter_ms: float = 0
 
     def format_label(self) -> str:
         bursts = f" in bursts of {self.loss_burst_packets:g}" if self.loss_burst_packets > 1 else ""

@@ -10,9 +10,6 @@ namespace {
 // margin.
 constexpr int kMaxRttCount = 8;
 constexpr Duration kMaxMargin = 150ms;
-// Until a queue has reduced it. Only the answers to further requests show that a route has become longer, and eight of
-// its earlier round trips may be less than one of the new ones.
-constexpr Duration kMinUnreducedDuration = 1500ms;
 constexpr int kMinRttCount = 2;
 constexpr Duration kMinMargin = 60ms;
 constexpr double kLimitedScale = 0.6;  // Takes two reductions, since all of one round's samples may have met a loss.
@@ -74,7 +71,6 @@ Duration OutstandingWindow::compute_duration(TimePoint now, Duration rtt) const 
   if (get_min_rtt() > 0ms) rtt = std::min(rtt, get_min_rtt());
   // As in BBR's ProbeRTT. The viewer's own queue would otherwise pass for a longer round trip.
   if (is_link_limited() && now - period_start_ < std::max(compute_min_duration(rtt), get_min_rtt())) return rtt / 2;
-  if (scale_ >= 1) return std::max(compute_max_duration(rtt), kMinUnreducedDuration);
   return scale_duration(compute_max_duration(rtt), scale_);
 }
 

@@ -18,6 +18,9 @@ constexpr int kStartupRttCount = 7;
 // A link with less queued beyond its round trip is about to idle. It then gets a segment with this much ingest left.
 constexpr Duration kIdleQueueDuration = 100ms;
 constexpr Duration kMinProbeIngestTime = 300ms;
+// While a request's delay suggests a longer route. Only further requests on all paths can confirm that, and eight of
+// the earlier round trips may be less than one of the new ones. A fading downlink delays no request.
+constexpr Duration kRouteChangeWindowDuration = 1500ms;
 
 // A slow link delays the evidence of a part by its whole queue, so the predicted parts count too.
 int count_existing_packets(TimePoint now, const FetchState& state, const Download& download) {
@@ -69,7 +72,13 @@ Duration find_base_rtt(const FetchState& state) {
 
 int compute_window_size(TimePoint now, const FetchState& state) {
   const Duration rtt = find_base_rtt(state);
-  return static_cast<int>(state.delivery.get_rate(rtt) * state.window.compute_duration(now, rtt) / kMaxIpPacketSize);
+  Duration duration = state.window.compute_duration(now, rtt);
+  const auto has_delayed_request = [&](const auto& path) {
+    return path->get_estimates().get_request_queue_delay() > rtt;
+  };
+  if (!state.window.is_link_limited() && std::ranges::any_of(state.paths, has_delayed_request))
+    duration = std::max(duration, kRouteChangeWindowDuration);
+  return static_cast<int>(state.delivery.get_rate(rtt) * duration / kMaxIpPacketSize);
 }
 
 SegmentForecasts select_reliable_segments(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts,

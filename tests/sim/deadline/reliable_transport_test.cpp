@@ -107,6 +107,30 @@ TEST(ReliableTransportTest, RetransmissionsOfANearLinkDoNotPassForAQueue) {
   EXPECT_GT(measure_played_ratio({.loss_ratio = 0.1, .rtt = 100ms}), 0.99);
 }
 
+TEST(ReliableTransportTest, RetransmissionsWithinABurstDoNotPassForAQueue) {
+  EXPECT_GT(measure_played_ratio({0.1, 50ms, DataRate::from_mbps(6)}), 0.97);
+}
+
+// The model has no congestion window, so this checks the requests instead of their effect.
+TEST(ReliableTransportTest, NewConnectionTakesOnePartInItsFirstRoundTrip) {
+  constexpr TcpLinkProfile kLink{.rtt = 600ms};
+  constexpr DataSize kPartSize = kMaxIpPacketSize * kPacketsPerPart;
+  const std::vector<int> seeder_ports{10, 11, 12, 13};
+  NodeNetwork network;
+  network.set_segment_size(2 * kSegmentSize);
+  network.start_publisher(1, 'a');
+  for (const int port : seeder_ports) {
+    network.start_seeder(
+        port, {.publishers = {NodeNetwork::make_endpoint(1)}, .websocket_url = NodeNetwork::make_websocket_url(port)});
+  }
+  network.advance_time(4s);
+  const TcpLinkModel& link = network.start_websocket_viewer(100, seeder_ports, kLink, 1);
+  for (int step = 0; step < 1000 && link.get_downlink_size() < kPartSize; ++step) network.advance_time(5ms);
+  network.advance_time(kLink.rtt - 50ms);
+  EXPECT_GT(link.get_downlink_size() / kPartSize, 2);
+  EXPECT_LT(link.get_downlink_size() / kPartSize, std::ssize(seeder_ports) + 1);
+}
+
 TEST(ReliableTransportTest, SlowLinkCarriesNoSegmentWithoutItsKeyframe) {
   const Totals totals = run_viewers({.downlink_rate = DataRate::from_mbps(2)}, {}, /*keyframe_interval=*/2);
   EXPECT_GT(totals.played_count, 0.4 * kViewerCount * kSegmentCount);  // The link carries 46%.
