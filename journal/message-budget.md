@@ -172,3 +172,6 @@ All but one of the skips in the first four rows are in a run's first 15 s.
 **What stands in the way.** A link of 6.5 Mbit/s at 900 ms skips more: 39 of 1,068 against 34, and 109 of 1,351 against 57. It sends 57 requests a second instead of 100, against 29 at 100 ms. With five times the budget it still
 skipped 96, so the cause is not only the limit. With a single round, the overhead is 50 to 90%, because every pending packet is requested again. Above 1 s, those copies
 raise the bursts to about 2.1 times the reference.
+
+With the final code, the worst link at a delay of 2 s skipped 1 segment in eight runs of 50 viewers for 100 s, and none without the budget on eight other seeds. Together with the
+[backoff behind a shared queue](bugs/shared-queue-collapse.md), 30 scenarios of changing links from seed 9570001 skip none of 114,061 segments.
