@@ -43,3 +43,11 @@ The two parts of that fix were not measured separately.
 
 **Tests.** `CpuBacklogTest.DelayOfBurstsThatArriveAtOnceDoesNotLowerTheExpectedRate`, `PacingControllerTest.DelayOfOneWindowIsNoOverloadOfLaterWindowsWithoutDelaySamples`,
 `ServerCpuTest.PollInABacklogIsAnsweredWithTheDueBurst`, and `CpuShortageTest`, which is no longer an expected failure.
+
+## Still open
+
+- **Lossy viewers of very slow seeders.** With eight simulated seeders of 0.03 cores at 83% and a restart 40 ms before a segment, the pool sends 8,000 bursts a second instead of 5,000 for the same bytes, and stays 0.9 s behind.
+  Burst limits were not sampled there. The likely cause is that repairs pass the queue in bursts of their own, while they otherwise join a range. Filling such a burst needs a split job beside whole ones, which a Status cannot describe.
+  Real seeders on one core drained the backlog of a 2 s stall in 7 s. `KnownIssueBusyPoolTest` (Restart) bounds it.
+- **Pools without viewers.** 130 real seeders took 70% of two cores, and 127 accepted viewers about 27 s after a restart, which refetches each window. 200 seeders exceeded those cores without any fault, and the number that accepted viewers
+  fell from 157 to 4. That was not traced.

@@ -28,4 +28,4 @@ the same with up to 10% loss and 260 ms, and 500 WebSocket viewers. That is 0 of
 simulated skips, and do not show a gain.
 
 **Tests.** `HandshakeBudgetTest`, `InitialQueueTest`, `WebTransportTest.DeferredHandshakeIsComputedOnceAndNeedsNoFurtherRetransmission` and `WebSocketListenerTest.HandshakeOfAClientThatHasClosedIsNotComputed`.
-`KnownIssueCpuShortageTest.RestartCostsSomeBrowsersOverTwoSegments` bounds the skips, and is still an expected failure.
+`KnownIssueCpuShortageTest.RestartCostsSomeBrowsersSegments` bounds the skips, and is still an expected failure.

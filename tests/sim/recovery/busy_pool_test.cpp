@@ -109,17 +109,17 @@ INSTANTIATE_TEST_SUITE_P(
                                   .max_replication_count = 5}),
     testing::PrintToStringParamName());
 
-// Expected failure: the handshakes alone take 4 s. With sessions at every seeder, no browser would play for 7 s.
-TEST(KnownIssueCpuShortageTest, RestartCostsSomeBrowsersOverTwoSegments) {
+// Expected failure: the last browsers in the queues get their first session too late. All sessions would take 4 s.
+TEST(KnownIssueCpuShortageTest, RestartCostsSomeBrowsersSegments) {
   const Report report = simulate_scenario(R"(duration_s = 28
       seeders = [{name = "edge", count = 8, upload_cap_mbps = 2e4, cpu_cores = 0.12}]
       viewers = [{name = "home", count = 1400, join_s = [0, 16], rtt_ms = 40, transport = "webtransport"}]
       faults = [{at_s = 21.96, target = "edge", count = "all", action = "kill", duration_s = 0.2}])")
                             .report;
-  EXPECT_LT(report.skips_by_second.at(30), 1400 / 4);
+  EXPECT_EQ(report.skips_by_second.at(30), 0);
   // Media precedes the handshakes of further sessions, so most browsers skip nothing.
-  for (const std::int64_t skip_count : report.skips_by_second) EXPECT_LT(skip_count, 1400 / 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.skips_by_second.at(27), 0), "skips_by_second");
+  for (const std::int64_t skip_count : report.skips_by_second) EXPECT_LT(skip_count, 1400 / 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.total.skipped_segments, 0), "skipped_segments");
 }
 
 class CpuShortageTest : public testing::TestWithParam<int> {};
