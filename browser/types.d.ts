@@ -61,8 +61,8 @@ interface SessionHandlers {
   handleMessage(address: string, message: Uint8Array): void;
   // Returns whether the viewer uses the session.
   handleSessionStart(address: string): boolean;
-  // Also after a failed handshake.
-  handleSessionEnd(address: string): void;
+  // Only for WebTransport, and also after a failed handshake.
+  handleSessionEnd?(address: string): void;
 }
 
 type ViewerExports = { memory: WebAssembly.Memory } & Record<string, (...values: (number | boolean)[]) => number>;

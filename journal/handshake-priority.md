@@ -53,7 +53,7 @@ Neither change suffices alone. [The bug's entry](bugs/restart-of-a-pool-of-brows
 ## One session at a time
 
 The seeder cannot tell a browser's first handshake from its fifth, so the browser must not send the fifth early. A first version would have inferred a restart from silence, but a link's outage and a site's loss look the same.
-Only the transport knows: a stateless reset or a RST ends the session. It now passes the viewer an empty datagram, and `ReconnectionPacer` decides for both transports and all browsers. The simulator sends such resets too.
+Only the transport knows: a stateless reset or a RST ends the session. It now passes the viewer an empty datagram, and `ReconnectionPacer` decides for all browsers on WebTransport. The simulator sends such resets too.
 
 **Simulated**, 760 browsers on six seeders of 0.08 cores at 84%, a restart of 0.2 s, seeds 1 to 4:
 
@@ -71,6 +71,10 @@ The budget had given one slice to each batch of 64 bursts, which was far less th
 The first pacer waited for the probe budget, which stale sessions had used up, and `SessionRetention` then blocked its second attempt.
 
 **Real processes**, six seeders on one core, single runs: 2,883 skips of 1,379 browsers at 76% before; 153 of 1,246 at 82% with a quarter; none of 1,170 at 77% with half; and 59 of 1,043 with Firefox's profile at 82%.
+
+**WebSocket gained nothing**, so its transports do not report the end of a session. With `bench/browser_faults.py --faults restart --transports websocket --viewers 600 --fault-time-s 19`, 9,600 segments had these skips, with those from 6 s on
+in parentheses: 769 (100) with 853588a2 at 70% load; 1,214 (394) with the pacer at 68%; and 1,170 (204) at 68% and 1,358 (65) at 82% without it. These are single runs on a busy machine, so a regression from 853588a2 is neither shown nor ruled out.
+It was not traced. Refused connections during the downtime probably use up the probe budget, and one new TCP connection catches up slowly. The simulator paces its WebSocket viewers too, and so understates their skips.
 
 **Cost.** After a restart of a busy pool, a browser has one sender for about 4 s, and four after about 15 s.
 

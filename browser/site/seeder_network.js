@@ -29,17 +29,14 @@ export class SeederNetwork {
       if (isUsed) core.probeSeeder(address);
       return isUsed;
     };
-    /** @param {string} address */
-    const handleSessionEnd = (address) => core.receiveDatagram(address, new Uint8Array());
     this.#webTransportPool = new SessionPool(config.certificates, {
       handleMessage: (address, payload) => core.receiveDatagram(address, payload),
       handleSessionStart: (address) => handleSessionStart('webtransport', address),
-      handleSessionEnd,
+      handleSessionEnd: (address) => core.receiveDatagram(address, new Uint8Array()),
     });
     this.#webSocketPool = new WebSocketPool({
       handleMessage: (url, message) => core.receiveFramedDatagrams(url, message),
       handleSessionStart: (url) => handleSessionStart('websocket', url),
-      handleSessionEnd,
     });
     this.#selector = new TransportSelector(this.#listAddresses(config), {
       openSession: (address) => this.#getPool(address).openSession(address),

@@ -57,10 +57,7 @@ export class WebSocketPool {
       session.unansweredCount = 0;
       this.#handlers.handleMessage(url, new Uint8Array(data));
     };
-    socket.onclose = () => {
-      if (this.#sessions.get(url) === session) this.#handlers.handleSessionEnd(url);
-      setTimeout(() => this.#sessions.get(url) === session && this.#sessions.delete(url), RECONNECT_DELAY_MS);
-    };
+    socket.onclose = () => setTimeout(() => this.#sessions.get(url) === session && this.#sessions.delete(url), RECONNECT_DELAY_MS);
   }
 
   // Spares the seeders the handshakes of a race that WebTransport has won.

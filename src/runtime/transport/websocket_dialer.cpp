@@ -105,16 +105,11 @@ class WebSocketDialer final : public ReliableTransport {
   };
 
   void update_connections() {
-    std::vector<Endpoint> ended_seeders;
     for (auto entry = connections_.begin(); entry != connections_.end();) {
       auto& [seeder, connection] = *entry;
       const bool is_alive = connection ? !connection->is_closed() : start_connection(seeder, connection);
-      if (!is_alive) ended_seeders.push_back(seeder);
       if (const auto current = entry++; !is_alive) connections_.erase(current);
     }
-    if (ended_seeders.empty()) return;
-    for (const Endpoint& seeder : ended_seeders) host_.deliver_datagram(read_clock(), {.source = seeder});
-    host_.finish_input();
   }
 
   // Leaves `connection` null while the name is being resolved. Returns false after a failure.
