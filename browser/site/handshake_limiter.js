@@ -71,7 +71,8 @@ export class HandshakeLimiter {
     if (!hasContact && now - this.#lastEndTime < MAX_URGENT_RETRY_DELAY_MS) return this.#checkHomeLink(now);
     // Sessions fall silent long before they end. Until the link is known to work, only one handshake is at risk.
     const isSilent = this.#answerTime > -Infinity && now - this.#answerTime > MAX_SILENCE_MS;
-    return !isSilent || this.#checkHomeLink(now) || (this.#pendingCount === 0 && !this.#hasLinkFailed);
+    if (!isSilent || this.#checkHomeLink(now)) return true;
+    return this.#pendingCount === 0 && (!this.#hasLinkFailed || now - this.#startTime >= MAX_URGENT_RETRY_DELAY_MS);
   }
 
   /**

@@ -21,3 +21,6 @@ whose web server was lost together with its site. A page that has never had an a
 Each outage can still cost one failure, so more than about ten in 5 minutes will delay Chromium again.
 
 **Tests.** "a silent link gets at most one handshake before a link check" and "silent seeders get all handshakes once the web server has answered" in `tests/browser/handshake_limiter_test.js`.
+
+**A regression of that fix.** A tester stopped the web server and restarted the seeders. The failed link check then forbade every handshake for as long as the web server was down, where the page used to try after 25 s. It does so again
+("a web server that stays down delays a handshake by 25 s").

@@ -62,3 +62,9 @@ The following rows are simulated, with one or two seeds, and each is against the
 
 **The signal is delayed by the queue that it measures.** When the viewers see 1 to 1.5 s, the queue already holds 2 to 6 s, so all of them back off. In a lasting shortage of about a tenth, 12 to 21% of the segments play in simulation, and
 about a third on real processes. The backoff therefore ends a collapse, but does not let an overloaded machine pass test day. Whether the machines' queue delays both directions was not measured.
+
+## An upload at home caused backoffs
+
+A tester found this regression. One TCP upload into a home uplink's queue of 0.7 to 1.5 s cost 7 to 14 segments, where the earlier code played all. That queue also grows gradually and delays the requests, but no backoff drains it.
+A first backoff now also needs a skipped segment, or a viewer that has played nothing. Telling the directions apart was the alternative, but the estimate of the requests' delay lags a growing queue, and test day's queue may have one direction too.
+The cost is a later backoff; the figures above predate this rule. A viewer that skips for another reason during an upload still backs off. **Test:** `SharedQueueTest.QueueOfAHomeUploadCostsNoSegment`.

@@ -14,7 +14,10 @@ A standby still takes over in a minority, because both sides then publish the sa
 **Options.** Comparing the count of live seeders with its peak fails in a large pool, whose slow heartbeats expire after the 1.5 s. Comparing the present voters fails too, since seeders of the minority replace the lost voters while the last reports
 of input are still arriving. The sample is therefore 3 to 6 s old. A timeout after which the minority begins anyway would only move the fault to longer splits. Letting the older broadcast win when the network heals would cut off the other one for its side's viewers.
 
-**Cost.** If half of the seeders fail for good together with an unended broadcast, the next publisher waits until it is restarted. A publisher that starts after an unended broadcast of another name waits 1.5 s from its first contact.
+**Cost.** If half of the seeders fail for good together with an unended broadcast, the next publisher waits until it is restarted.
+
+**A regression of the first fix.** I had also made a new process wait 1.5 s from its first contact, and called that a small cost. A tester showed that it cost the first segment of every match that follows a network input, which has no end. Only a publisher
+that has seen the other broadcast running now waits (`BroadcastThatStoppedLongAgoDoesNotDelayTheNext`). One that starts during a restart of the pool can therefore still displace it.
 
 **What remains.** If the running broadcast's publishers are all in the minority, the waiting one begins, as it must if they have failed. A displaced file then follows it. Once, after two restarts of the pool, a displaced live broadcast continued its own
 timeline, and a viewer reported a gap of 20 s for 11 s. That was not traced, and the displacement that led to it no longer occurs there.

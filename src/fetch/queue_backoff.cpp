@@ -65,7 +65,9 @@ void QueueBackoff::add_rtt(TimePoint now, const FetchState& state, Duration rtt)
   }
   if (!have_most_senders_longer_rtt(state, queued_rtt)) return;
   first_queued_rtt_ = first_queued_rtt_.value_or(rtt);
-  const bool has_excess = has_ended_recently(now) || rtt > *first_queued_rtt_ + kRttIncrement;
+  // The queue may be that of an upload at home, which no backoff drains. It must not cost a viewer that keeps up.
+  const bool keeps_up = state.subscription.has_played && !state.subscription.has_skipped_last;
+  const bool has_excess = has_ended_recently(now) || (!keeps_up && rtt > *first_queued_rtt_ + kRttIncrement);
   excess_time_ = has_excess ? std::min(excess_time_, now) : kNever;
 }
 

@@ -11,7 +11,9 @@ class InputReportMonitor {
   // Call it periodically while enough seeders are live. `has_input_report` is the vote of the present ones.
   void update_reports(TimePoint now, const Registrations& registrations, bool has_input_report);
   // Seeders that return need time to hear from the other publishers.
-  void record_lost_contact() { silence_start_time_ = kNever; }
+  void record_lost_contact() {
+    if (!earlier_voters_.empty()) silence_start_time_ = kNever;
+  }
 
   [[nodiscard]] bool has_silence_lasted(TimePoint now, Duration duration) const {
     return silence_start_time_ <= now - duration;
@@ -25,7 +27,7 @@ class InputReportMonitor {
   std::vector<Endpoint> earlier_voters_;
   std::vector<Endpoint> recent_voters_;
   TimePoint sample_time_ = kDistantPast;
-  TimePoint silence_start_time_ = kNever;
+  TimePoint silence_start_time_ = kDistantPast;  // A broadcast that it has never seen running delays nothing.
 };
 
 }  // namespace braidcast

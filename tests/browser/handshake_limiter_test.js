@@ -91,3 +91,13 @@ test('silent seeders get all handshakes once the web server has answered', async
   await runTasks();
   assert.equal([1, 2, 3, 4, 5, 6].filter((address) => startHandshake(1050, address)).length, 5);
 });
+
+test('a web server that stays down delays a handshake by 25 s', async ({ mock }) => {
+  mock.method(globalThis, 'fetch', () => Promise.reject(new Error('connection refused')));
+  const limiter = new HandshakeLimiter(true);
+  limiter.recordAnswer(0);
+  limiter.recordEnd(1000, 0);
+  let now = 1000;
+  for (; now < 60_000 && !limiter.canStartHandshake(now, 0, 0); now += 100) await runTasks();
+  assert.equal(now, 26_000);
+});

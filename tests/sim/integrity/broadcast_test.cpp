@@ -127,6 +127,18 @@ TEST(BroadcastTest, WaitingBroadcastDoesNotTakeAnOutageOfThePoolForAnEnd) {
   }
 }
 
+TEST(BroadcastTest, BroadcastThatStoppedLongAgoDoesNotDelayTheNext) {
+  for (const InputKind kind : {kPipe, kNetwork}) {
+    SuccessionPlan plan{.publishers = {make_broadcast(1, kNetwork, -1s, 30s), make_broadcast(2, kind, 15s, 6s)},
+                        .duration = 28s,
+                        .viewer_live_delay = 2s};
+    plan.publishers[0].kill_time = 5s;
+    plan.publishers[1].lag = 15s;
+    const SuccessionResult result = simulate_succession(plan);
+    EXPECT_EQ(sum_played_duration(result, 2), 6s) << result.log;
+  }
+}
+
 // Most seeders are on the side of the waiting broadcast, which cannot tell the split from a failure.
 TEST(BroadcastTest, FileThatASplitHasDisplacedPublishesItsRest) {
   for (const Duration split_duration : {3s, 6s}) {

@@ -109,6 +109,50 @@ TEST(SharedQueueTest, CollapseEndsAfterAShortage) {
   }
 }
 
+// An upload fills the queue of a home uplink gradually, as a shared queue does.
+class UploadingViewer : public WrappedNode {
+ public:
+  using WrappedNode::WrappedNode;
+
+  void send_burst(const Burst& burst) override {
+    const Duration delay =
+        std::clamp<Duration>((to_true_time(get_context().clock.find_true_time(now_)) - 10s) / 3, 1ms, 1s);
+    messages_.push_back({now_ + delay, burst.destination, {burst.message.begin(), burst.message.end()}});
+  }
+  void receive_datagram(TimePoint now, const Datagram& datagram) override {
+    now_ = now;
+    WrappedNode::receive_datagram(now, datagram);
+  }
+  void process_timeouts(TimePoint now) override {
+    now_ = now;
+    for (; !messages_.empty() && messages_.front().exit_time <= now; messages_.pop_front())
+      WrappedNode::send_burst({.destination = messages_.front().peer, .message = messages_.front().payload});
+    if (now >= WrappedNode::get_next_timeout()) WrappedNode::process_timeouts(now);
+  }
+  [[nodiscard]] TimePoint get_next_timeout() const override {
+    return std::min(WrappedNode::get_next_timeout(), messages_.empty() ? kNever : messages_.front().exit_time);
+  }
+
+ private:
+  struct QueuedMessage {
+    TimePoint exit_time;
+    Endpoint peer;
+    std::vector<std::uint8_t> payload;
+  };
+
+  TimePoint now_{};
+  std::deque<QueuedMessage> messages_;
+};
+
+TEST(SharedQueueTest, QueueOfAHomeUploadCostsNoSegment) {
+  const SimulationResult result = simulate_scenario(R"(duration_s = 30
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 200}]
+      viewers = [{name = "home", count = 3, join_s = [0, 3], rtt_ms = 40}])",
+                                                    {.wrap_node = wrap_group<UploadingViewer>("home")});
+  EXPECT_GT(result.report.total.viewer_segments, 60);
+  EXPECT_EQ(result.report.total.skipped_segments, 0);
+}
+
 // Expected failure: the viewers back off together and return together, so far fewer play than the queue could carry.
 TEST(SharedQueueTest, KnownIssueLastingShortageLeavesCapacityUnused) {
   SharedQueue queue{.shortage_capacity = 0.8, .shortage_end_time = 99s};
