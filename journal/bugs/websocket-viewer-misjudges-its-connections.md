@@ -55,3 +55,16 @@ The first segment that counts is due 5 to 6 s after the join, so it must cross c
 
 Later skips have no bound above 1e-3. One of a part's 64 packets needs k or more retransmissions with probability 1 - (1 - 0.1^k)^64: 47%, 6% and 0.6% for two, three and four. The last part has 2.95 s. If a round takes 0.35 s, and a timeout 0.5 s and then 1 s,
 a copy after 1.2 s fails about one time in ten, and the original a few times in a thousand. That estimates 1e-4 to 1e-3 a segment for an ideal scheduler with single copies.
+
+## The final runs, two of which are unexplained
+
+| build | case | viewers, duration | skipped | late starts | after 15 s |
+| --- | --- | --- | --- | --- | --- |
+| 853588a2 | `10%` | 18, 132 s | 18 and 31 of 2,281 | 8 and 6 | 8 and 11 |
+| dc5f615d before its last rebase | `10%` | 36, 140 s | 12 of 4,848 | 8 | 3 |
+| f449dd17 before its last rebase | `10%` | 36, 140 s | **960 of 4,848** | 12 | 944 |
+| That | `match` | 80, 230 s | **9,151 of 18,079** | 60 | 8,968 |
+| Those two builds | `match` | 30, 40 s | 0 of 1,094 and 1 of 1,093 | 0 and 1 | |
+
+The two collapses were not traced, and their skip reasons were not recorded. The older build ran beside the first of them with half as many viewers, and did not collapse.
+The cores also ran other work, so `load` or the link emulator may have lacked CPU time. The other suspects are the conditional window, BBR's restart in long runs, and the commits that the rebase added.
