@@ -46,6 +46,8 @@ const LATE_AUDIO_NOTICE_DELAY = 2.5;
 const MAX_EARLINESS = 0.3;
 // A seek at each change of the MediaSource omits less.
 const MIN_REPORTED_JUMP = 0.25;
+// A cue at the end of a stream can be this much later than the sum of the frames' durations.
+const END_CUE_TOLERANCE = 0.05;
 const MAX_PLAUSIBLE_DELAY = 120;
 // A new source's segment that begins this far before the end of the media repeats that. Dates that differ more, beyond the
 // source's live delay, are unrelated.
@@ -243,9 +245,19 @@ export class LivePlayer {
    * Whether `segment`, as the first of a new source, would repeat media of the previous one.
    * @param {Partial<Segment>} segment
    */
-  repeatsPreviousSource({ program_time_ms: programTimeMs, live_delay_ms: liveDelayMs = 0 }) {
+  repeatsPreviousSource(segment) {
+    return this.#hasNewSource && this.overlapsMedia(segment);
+  }
+
+  /** @param {Partial<Segment>} segment */
+  overlapsMedia({ program_time_ms: programTimeMs, live_delay_ms: liveDelayMs = 0 }) {
     const overlapMs = this.#timeline.findProgramTimeMs(this.#timeline.end) - programTimeMs;
-    return this.#hasNewSource && overlapMs > MIN_OVERLAP_MS && overlapMs < MAX_OVERLAP_MS + liveDelayMs;
+    return overlapMs > MIN_OVERLAP_MS && overlapMs < MAX_OVERLAP_MS + liveDelayMs;
+  }
+
+  // For a stream whose last segment is not appended.
+  endMedia() {
+    this.#timeline.hasEnded = true;
   }
 
   /**
@@ -466,6 +478,10 @@ export class LivePlayer {
     // The `seeking` event may be yet to come.
     if (this.#video.seeking) return [];
     this.#position = this.#writer.position;
+    // An element pauses at its end, which can precede the timeline's.
+    if (this.#video.ended && this.#timeline.hasEnded && this.#progressTime > -Infinity) {
+      return [...this.#timeline.takeCues(previousPosition, this.#position), ...this.#timeline.takeCues(Infinity, this.#timeline.end + END_CUE_TOLERANCE)];
+    }
     if (this.#video.paused || this.#writer.isSeeking || this.#position <= previousPosition + 0.002) return [];
     const waitDuration = readClock() - this.#progressTime - (this.#position - previousPosition) / this.#video.playbackRate;
     const isAtBreak = Math.abs(this.#position - this.#timeline.breakTime) < MAX_LATENESS;

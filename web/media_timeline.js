@@ -72,8 +72,10 @@ export class MediaTimeline {
   /** @type {number | undefined} */
   #offset; // From the timestamps since the latest break to the timeline.
   // A multiplexer sends audio before or after its video, so the tracks reach a change of `#offset` in different segments.
-  /** @type {{offset: number, changeTime: number, endTime: number, trackIds: Set<number>} | null} */
-  #previousPeriod = null; // The audio of `trackIds` may still continue it, up to `endTime`. It is heard up to `changeTime`.
+  /** @type {{offset: number, changeTime: number, endTime: number, audioTimes: Map<number, number>} | null} */
+  #previousPeriod = null; // The tracks of `audioTimes` may still continue it, up to `endTime`. They are heard up to `changeTime`.
+  /** @type {Map<number, number>} */
+  #audioTimes = new Map(); // By the track's ID, the position of its last frame that has the present `#offset`.
   /** @type {Map<number, Frame[]>} */
   #earlyAudioFrames = new Map(); // By the track's ID. They are far beyond the other media, and keep their timestamps.
   /** @type {WeakSet<TimedCue>} */
@@ -224,7 +226,8 @@ export class MediaTimeline {
    * @param {number} endTime
    */
   #endPeriod(offset, changeTime, endTime) {
-    this.#previousPeriod = offset === undefined ? null : { offset, changeTime, endTime, trackIds: new Set(this.audioFrames.keys()) };
+    this.#previousPeriod = offset === undefined ? null : { offset, changeTime, endTime, audioTimes: this.#audioTimes };
+    this.#audioTimes = new Map();
   }
 
   /**
@@ -290,17 +293,20 @@ export class MediaTimeline {
   }
 
   /**
-   * Returns the position of `frame` if it belongs before the latest change of `#offset`.
+   * Returns the position of `frame` if it directly follows its track's audio from before the latest change of `#offset`.
    * @param {Frame} frame
    * @param {number} trackId
-   * @param {Frame | undefined} previous The track's last.
    */
-  #locateInPreviousPeriod(frame, trackId, previous) {
+  #locateInPreviousPeriod(frame, trackId) {
     const period = this.#previousPeriod;
-    if (!period?.trackIds.has(trackId)) return undefined;
+    if (!period?.audioTimes.has(trackId)) return undefined;
     const time = frame.time + period.offset;
-    if (time > previous?.time && time > this.#previousStart - MAX_FORWARD_JUMP && time < period.endTime) return time;
-    period.trackIds.delete(trackId);
+    const interval = time - period.audioTimes.get(trackId);
+    if (interval > 0 && interval < MIN_CLOCK_STEP && time > this.#previousStart - MAX_FORWARD_JUMP && time < period.endTime) {
+      period.audioTimes.set(trackId, time);
+      return time;
+    }
+    period.audioTimes.delete(trackId);
     return undefined;
   }
 
@@ -316,7 +322,7 @@ export class MediaTimeline {
     this.#earlyAudioFrames.set(track.id, []);
     for (const frame of pendingFrames) {
       const previous = frames[frames.length - 1];
-      const oldTime = this.#locateInPreviousPeriod(frame, track.id, previous);
+      const oldTime = this.#locateInPreviousPeriod(frame, track.id);
       const time = oldTime ?? frame.time + this.#offset;
       const isInPeriod = oldTime === undefined ? time + frame.duration > this.breakTime : time < this.#previousPeriod.changeTime;
       if (!isInPeriod || time <= previous?.time || time > this.end + MAX_FORWARD_JUMP) continue;
@@ -324,6 +330,7 @@ export class MediaTimeline {
         this.#earlyAudioFrames.get(track.id).push(frame);
         continue;
       }
+      if (oldTime === undefined) this.#audioTimes.set(track.id, time);
       frame.time = time;
       if (previous) previous.next = frame;
       frames.push(frame);

@@ -381,13 +381,17 @@ export class BraidcastPlayer extends EventTarget {
    */
   #playSegment(segment, requiredSegmentCount, detail) {
     const isLate = performance.now() > segment.presentationTime + MAX_LATENESS_MS;
-    this.#sourceSelector.recordPlay(performance.now(), requiredSegmentCount === 0 && !isLate, this.#fallback?.motionState);
+    const repeatsHls = Boolean(this.#fallback) && this.#livePlayer.overlapsMedia(segment);
+    this.#sourceSelector.recordPlay(performance.now(), requiredSegmentCount === 0 && !isLate, this.#fallback?.motionState, repeatsHls);
     this.#attachSource();
     // A viewer that takes over continues at its first keyframe after the media so far.
     const player = this.#livePlayer;
     if (this.#fallback || player.repeatsPreviousSource(segment) || (player.hasNewSource && requiredSegmentCount > 0)) {
       if (this.#hasPlayed) this.#gaps.addDroppedSegment(segment);
-      return;
+      if (this.#fallback || !segment.is_end) return;
+      player.endMedia();
+      const gap = this.#gaps.takeGap(segment.number + 1);
+      return gap && this.#dispatchDetail('gap', gap);
     }
     if (isLate || requiredSegmentCount > this.#playedCountSinceDrop) {
       this.#playedCountSinceDrop = 0;
@@ -477,6 +481,7 @@ export class BraidcastPlayer extends EventTarget {
     const usesHls = this.#sourceSelector.source === 'hls';
     if (this.#isDestroyed || !(usesHls || this.#worker)) return;
     if (!this.#livePlayer) this.#startLivePlayer();
+    if (this.#fallback) this.#fallback.isSuspended = this.#sourceSelector.isHlsSuspended;
     if (usesHls === Boolean(this.#fallback)) return;
     this.#livePlayer.changeSource();
     this.#fallback?.destroy();

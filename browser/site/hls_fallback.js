@@ -58,6 +58,7 @@ export class HlsFallback {
   #latest = { text: '', changeTime: 0, hasAdvanced: false };
   #reloadTime = -Infinity;
   #state = 'connecting'; // A state of describeStreamState, or 'playing'.
+  isSuspended = false; // It keeps reloading the playlist, and starts no downloads.
 
   /**
    * @param {HTMLVideoElement} video
@@ -131,7 +132,7 @@ export class HlsFallback {
       // A browser's own player needs no CORS, unlike fetch. A playlist of variants never changes.
       const mayPlay = this.#stream !== undefined && (state === 'playing' || state === 'no_seeder' || playlist?.unsupportedTag);
       if (mayPlay) this.#nativePlayer?.ensurePlayback();
-      if (playlist && !this.#nativePlayer) this.#loader?.followPlaylist(playlist, state === 'playing');
+      if (playlist && !this.#nativePlayer && !this.isSuspended) this.#loader?.followPlaylist(playlist, state === 'playing');
     }
   }
 

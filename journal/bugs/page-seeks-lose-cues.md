@@ -8,3 +8,6 @@ Found by independent tests (`clients_return_from_hls_loses_cues`, `clients_open_
 Cues before the first picture are exempt. The demultiplexer gives a cue without a time that of the latest frame before it.
 
 **Test.** tests/browser/live_player_test.js and `DemuxerTest.CueWithoutATimeAppliesAtTheFrameBeforeIt`.
+
+**Cues at the end of a stream.** A tester suspected the loss of immediate cues that follow the last picture, whose time they now have. Only the test with a fake element has shown it.
+The element pauses at its end, and the player ignored a paused element's position. Now an element that has ended reports the remaining cues up to the end of the media.

@@ -23,6 +23,8 @@ class FakeMediaSource {
   }
 
   setLiveSeekableRange() {}
+
+  endOfStream() {}
 }
 
 export class FakeVideo extends EventTarget {

@@ -80,6 +80,19 @@ test('a jump reports the cues that it passes over, and a replay reports them aga
   assert.deepEqual(cueIds, [2, 3, 8, 9, 10]);
 });
 
+test('an element that ends reports each cue up to the end of the stream once', () => {
+  const cues = [4.9, 4.96, 5, 9].map((time, index) => ({ time, data: [index], event_id: index }));
+  const { video, player, cueIds, runUntil } = startPlayback({
+    getIngestTime: (index) => (index < 5 ? index : Infinity), getFields: (index) => (index === 4 ? { cues } : {}),
+  });
+  runUntil(8.5);
+  player.endMedia();
+  assert.deepEqual(cueIds, []);
+  Object.assign(video, { paused: true, ended: true });
+  runUntil(12);
+  assert.deepEqual(cueIds, [0, 1, 2]);
+});
+
 test('a pause before the first picture holds that picture until play is called', () => {
   for (const pauseTime of [0, 2]) {
     const { video, player, runUntil } = startPlayback();

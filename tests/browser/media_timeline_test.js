@@ -173,6 +173,18 @@ test('audio of the previous clip that follows a break plays before it, and does 
   }
 });
 
+test('a clip whose audio is absent or ends early takes no audio from the next clip', () => {
+  for (const [audioDuration, nextStart] of [[0, 100], [0, 103], [2, 100], [2, 103]]) {
+    for (const audioLag of [0, 0.01, 0.5]) {
+      const makeClip = (start, duration) => Array.from({ length: 8 }, (_, index) => (
+        makeSegment(start + index, { audioLag, is_break: index === 0, tracks: [index < duration ? 'mp4a.40.2' : null] })));
+      const timeline = makeTimeline([...makeClip(100, 8), ...makeClip(100, audioDuration), ...makeClip(nextStart, 8)]);
+      const countFrames = (start, end) => timeline.audioFrames.get(0).filter(({ time }) => time > start && time < end).length;
+      assert.deepEqual([countFrames(8.1 + audioDuration, 15.9), countFrames(16.005, 23.005)], [0, 350], `${audioDuration}, ${nextStart}, ${audioLag}`);
+    }
+  }
+});
+
 test('a step of the timestamps in which no time passes leaves no hole, and needs no keyframe', () => {
   for (const step of [1.6, 3, 8, 9.5]) {
     for (const audioLag of [-0.3, 0, 0.7]) {

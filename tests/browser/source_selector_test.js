@@ -41,3 +41,27 @@ test('a stalled HLS picture is left at the first keyframe, and a paused one neve
   assert.equal(findReturnIndex('x-K', 'stalled'), 2);
   assert.equal(findReturnIndex('KKKK', 'paused'), -1);
 });
+
+function createSuspendedSelector() {
+  const selector = new SourceSelector(0);
+  selector.selectHls();
+  selector.recordPlay(0, true, 'stalled', true);
+  selector.recordPlay(1000, false, 'stalled', false);
+  selector.updateStatus(1000, { state: 'playing', senders: [] }, true);
+  assert.deepEqual([selector.source, selector.isHlsSuspended], ['hls', true]);
+  return selector;
+}
+
+test('a keyframe that repeats HLS media suspends HLS, and a later one ends it', () => {
+  const selector = createSuspendedSelector();
+  selector.recordPlay(2000, true, 'playing', false);
+  assert.deepEqual([selector.source, selector.isHlsSuspended], ['viewer', false]);
+});
+
+test('suspended HLS resumes if the viewer stops before its next keyframe', () => {
+  for (const [state, now] of [['ended', 1200], ['source_stopped', 1200], ['no_seeder', 9000]]) {
+    const selector = createSuspendedSelector();
+    selector.updateStatus(now, { state, senders: [] }, true);
+    assert.deepEqual([selector.source, selector.isHlsSuspended], ['hls', false], state);
+  }
+});
