@@ -210,3 +210,17 @@ test('a pause of the encoder and a still picture with sound keep their duration'
   stillSegment.audio_tracks[0].frames.unshift(...[1, 2, 3].flatMap((time) => makeSegment(time).audio_tracks[0].frames));
   assert.equal(Math.round(makeTimeline([makeSegment(0, { program_time_ms: 0 }), stillSegment]).end), 5);
 });
+
+function countPicturesWithBackwardStep() {
+  const segments = makeSteppedSegments(-3, 0, { is_break: true });
+  segments[4].video_frames[0].is_keyframe = false;
+  return new VideoReader(makeTimeline(segments).findKeyframe(0)).readSamples(Infinity).length;
+}
+
+test('a backward step between keyframes costs at most the pictures before the next keyframe', () => {
+  assert.ok(countPicturesWithBackwardStep() >= 275);
+});
+
+test('a backward step between keyframes costs no picture', { todo: 'a discontinuity requires a keyframe' }, () => {
+  assert.equal(countPicturesWithBackwardStep(), 300);
+});
