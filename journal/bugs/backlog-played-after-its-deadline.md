@@ -6,7 +6,7 @@ Simulated viewers played up to 8 s late.
 **Cause.** A publisher added its own waits to the ingest times that it signed: the wait for a primary, and the wait for a comparison with the stream. [Earlier fixes](standby-loses-input-while-waiting.md) had chosen that
 over a skip, but the promise is to stay within the live delay or jump forward.
 
-**Invariant.** Live input is never due later than at this publisher or at its predecessor. A file has no live edge, and keeps the earlier rule.
+**Invariant.** Live input is never due later than at this publisher or at its predecessor. A file has no live edge, and keeps the earlier rule. So does [a new feed after a restart of all servers](new-feed-lost-after-a-restart-of-all-servers.md).
 
 **Steps.** All figures are simulated.
 
@@ -14,7 +14,7 @@ over a skip, but the promise is to stay within the live delay or jump forward.
 | --- | --- |
 | No backlog for any live input | Ten tests failed. Five of them have a standby whose feed is earlier than the primary's, and lost media at a plain takeover. |
 | A successor starts from its predecessor's deadlines, but adds no wait of its own | Those five pass. No viewer is later than if the predecessor had lived. |
-| A feed that starts after a restart of all servers, with a new clock, begins its timeline at once | It waited until its timestamps had passed those of a viewer's commit, although only the viewers had digests to compare it with. The two tests of that wait lose nothing, and are no longer late. |
+| A feed that starts after a restart of all servers, with a new clock, begins its timeline at once | It waited until its timestamps had passed those of a viewer's commit, although only the viewers had digests to compare it with. The two tests of that wait lose nothing, and are no longer late. Reverted, because viewers without those digests lost media. |
 | The wait for a primary ends after half of `--live-delay-ms` | No effect, because a publisher takes at least 4 s for that delay. Reverted. A wait of under 1.5 s also lets a fallback start before the primary. |
 
 | seeds 3000001 to 3001000 | scenarios that break `live_edge` | `recovery` | `deadline` | skipped segments |

@@ -15,7 +15,7 @@ constexpr Duration kMaxInputLag = 500ms;
 constexpr int kInverseLagDecay = 2000;
 // A file follows the commits, so it needs less of its past than a live feed.
 constexpr Duration kMaxFileLead = 4s;
-// A file that has waited, or a copy that is earlier than the stream, is published at 1.5 times real time.
+// Input that has waited, or a copy that is earlier than the stream, is published at 1.5 times real time.
 constexpr int kInverseBacklogDecay = 3;
 // From the publication of a segment until a heartbeat has brought its commit to a distant publisher.
 constexpr Duration kMaxNewCommitAge = 1s;
@@ -37,6 +37,7 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   epoch_start_offset_ = buffer_.get_end_offset();
   known_segment_ = tracker_.get_records().empty() ? 0 : tracker_.get_records().rbegin()->first;
   ingest_time_ = kDistantPast;
+  has_awaited_comparison_ = false;
   primary_wait_start_time_ = wait_start_time;
   update_locks(now);
   if (const Commit* own = find_own_predecessor(now);
@@ -278,6 +279,7 @@ bool InputSequencer::resume_stream(TimePoint now) {
     cut_input_after(last->commit);
   const std::optional<Succession> point =
       plan_succession({config_, buffer_, tracker_, now, resume_offset_}, predecessor_);
+  has_awaited_comparison_ |= !point && !buffer_.get_segments().empty();
   if (!point) return false;
   const Commit* commit = predecessor_ ? &predecessor_->commit : nullptr;
   if (commit != nullptr && config_.file && !has_input_ended_ &&
@@ -362,22 +364,29 @@ bool InputSequencer::is_continuation_overdue(TimePoint now, const Predecessor& p
   return announced_time - (announced_segment_.position - commit.get_end_position()) < get_min_ingest_time(now);
 }
 
-// Live input is never due later than at this publisher or at its predecessor, however long it has waited.
+// Live input is never due later than at this publisher or at its predecessor, unless it has waited for its comparison
+// with a commit that no seeder can date.
 void InputSequencer::set_backlog_delay(TimePoint now, const Succession& point) {
   const InputSegment& segment = *buffer_.find_segment(point.offset);
   const TimePoint arrival_time = backlog_start_time_ = segment.get_ingest_time();
   const TimePoint wait_start_time = std::exchange(primary_wait_start_time_, kNever);
+  const bool is_overdue = arrival_time < get_min_ingest_time(now);
   Duration delay{};
   if (config_.file) {
     // A file has no live edge, so the wait for a primary need not shorten the viewers' time to fetch a segment.
     if (wait_start_time != kNever && !point.gap && segment.is_finished() &&
         arrival_time >= get_min_ingest_time(wait_start_time))
       delay = now - std::max(wait_start_time, segment.finish_time);
-  } else if (arrival_time < get_min_ingest_time(now) && point.gap && predecessor_ && predecessor_->ingest_time) {
+  } else if (is_overdue && point.gap && predecessor_ && predecessor_->ingest_time) {
     // An earlier copy of the feed starts from the deadlines of the later one, which the viewers have followed.
     const Duration distance = predecessor_->commit.duration + point.gap->duration;
     const Duration lead = std::min(*predecessor_->ingest_time + distance, now) - arrival_time;
     if (lead > kMaxInputLag) delay = lead;
+  } else if (is_overdue && !point.gap && has_awaited_comparison_ && predecessor_ && !predecessor_->ingest_time &&
+             !(point.is_irregular && predecessor_->commit.flags.has_irregular_timestamps)) {
+    // Restarted seeders have no earlier commits, so the comparison lasts until the input has reached the predecessor's
+    // timestamp. A new feed must not lose that media. Without regular timestamps, the stream returns to the live edge.
+    delay = now - arrival_time;
   }
   backlog_delay_ = std::clamp<Duration>(delay, 0s, kMaxCopyLag);
 }

@@ -143,6 +143,7 @@ class InputSequencer {
   Duration backlog_delay_{};              // How long after that it is due.
   TimePoint ingest_time_ = kDistantPast;  // Of the newest segment.
   TimePoint offer_time_{};                // Of that segment.
+  bool has_awaited_comparison_ = false;   // Whether plan_succession has needed more input in this epoch.
   bool is_retrying_ = false;
   bool is_next_commit_late_ = false;  // Its media has missed a deadline under an earlier number.
   // Of the segments that await their quorum, with the signed ingest times.

@@ -226,12 +226,7 @@ class Planner {
     // Timestamps alone must not cost the first keyframe, since the next program may continue the ended one's clock.
     const bool begins_program = commit_.flags.is_end_of_stream && first->flags.starts_with_keyframe &&
                                 measure_step(*first) > kCutTolerance - first->duration;
-    // Only the viewers still have the digests of an undated stream's start, and a wait for its end would cost
-    // deadlines.
-    const bool is_left_to_viewers = !is_dated() && !commit_.flags.is_end_of_stream &&
-                                    context_.tracker.has_seen_feed_start() &&
-                                    has_clock_started_since_predecessor(*first);
-    return is_step_plausible(*first) && !begins_program && !resembles_restarted_encoder() && !is_left_to_viewers;
+    return is_step_plausible(*first) && !begins_program && !resembles_restarted_encoder();
   }
 
   // Whether the input's last timestamp precedes the predecessor's.
@@ -311,12 +306,9 @@ class Planner {
     const InputSegment* first = buffer_.find_timestamped_segment();
     if (anchor_ != nullptr || first == nullptr || is_very_late_copy_ == true) return false;
     const std::optional<Duration> step = measure_step(*first);
-    return step > kCutTolerance && step < measure_interval(*first) - kDatingTolerance &&
-           has_clock_started_since_predecessor(*first);
-  }
-
-  [[nodiscard]] bool has_clock_started_since_predecessor(const InputSegment& segment) const {
-    return Duration{1ms} * segment.end_timestamp / 90 - segment.duration < measure_interval(segment);
+    const Duration interval = measure_interval(*first);
+    return step > kCutTolerance && step < interval - kDatingTolerance &&
+           Duration{1ms} * first->end_timestamp / 90 - first->duration < interval;
   }
 
   [[nodiscard]] bool covers_predecessor(const InputSegment& segment) const {

@@ -440,9 +440,45 @@ TEST(SuccessionTest, FeedThatWaitsForItsComparisonWithARestartedPoolLosesNothing
   }
 }
 
-// After a restart of all servers, two publishers get a new feed. The active one is killed soon after its start.
+// All servers restart 8.5 s into a stream. Encoder 1 starts `feed_delay` after the new publisher.
+SuccessionResult simulate_new_feed_after_restart(InputKind kind, Duration feed_delay, Duration viewer_start_time) {
+  const PublisherPlan feed{
+      .kind = kind, .start_time = 10500ms, .lag = 10500ms + feed_delay, .input_duration = 24s, .encoder = 1};
+  return simulate_succession({.publishers = {{.kill_time = 8500ms}, feed},
+                              .duration = 45s,
+                              .outage_start_time = 8500ms,
+                              .outage_end_time = 9s,
+                              .viewer_start_time = viewer_start_time});
+}
+
+// A viewer that starts at 6 s lacks the digests of the first stream's start.
+TEST(SuccessionTest, NewFeedAfterARestartOfAllServersIsCompleteForEarlyAndLateViewers) {
+  for (const InputKind kind : {kPipe, kNetwork}) {
+    for (const Duration feed_delay : {100ms, 1500ms}) {
+      for (const Duration viewer_start_time : {-5s, 6s}) {
+        SCOPED_TRACE(fmt::format("kind={} feed_delay={} viewer_start_time={}", static_cast<int>(kind), feed_delay / 1ms,
+                                 viewer_start_time / 1s));
+        const SuccessionResult result = simulate_new_feed_after_restart(kind, feed_delay, viewer_start_time);
+        EXPECT_EQ(sum_played_duration(result, 1), 24s) << result.log;
+      }
+    }
+  }
+}
+
+TEST(SuccessionTest, KnownIssueNewFeedAfterARestartOfAllServersPlaysLate) {
+  const SuccessionResult result = simulate_new_feed_after_restart(kPipe, 1500ms, -5s);
+  const auto first = std::ranges::find(result.played_frames, 1, [](const auto& each) { return each.frame.encoder; });
+  ASSERT_NE(first, result.played_frames.end());
+  EXPECT_GT(first->time - 12s, 4s);
+  EXPECT_LT(first->time - 12s, 8s + 4s) << "the first stream's duration and the live delay";
+  const auto& last = result.played_frames.back();
+  EXPECT_LE(last.time - 12s - kFrameDuration * last.frame.index, 4s);
+  GTEST_SKIP() << "expected failure: the new feed's start plays after its deadline";
+}
+
+// After a restart of all servers, two publishers get a new feed. The active one is killed before it has caught up.
 TEST(SuccessionTest, StandbyContinuesANewFeedAfterARestartOfAllServers) {
-  for (const auto& [duration, kill_time] : {std::pair(10s, 15500ms), {24s, 23500ms}}) {
+  for (const auto& [duration, kill_time] : {std::pair(10s, 15500ms), {10s, 23500ms}, {24s, 23500ms}}) {
     const PublisherPlan feed{
         .kind = kPipe, .start_time = 10500ms, .lag = 11500ms, .input_duration = duration, .encoder = 1};
     SuccessionPlan plan{.publishers = {{.kill_time = 8500ms}, feed, feed},
