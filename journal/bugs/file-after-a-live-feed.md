@@ -14,7 +14,8 @@ The first version asked the reader for one segment at a time, which a reader tha
 
 Plain halving took 1.5 to 1.7 s in a file of 650 MB. Placing three of four probes by the bitrate takes 0.4 to 0.5 s (real processes, one run each, on a busy machine).
 
-**Cost.** A fallback file with other content takes over that much later, once for each live run.
+**Cost.** A fallback file with other content takes over that much later, once for each live run. An independent test on real processes measured skips of 1.1 to 1.9 s, against 0.3 to 0.8 s before
+(`KnownIssueFallbackFileTakesOverLateFromALiveFeed`). A search while the standby waits has not been tried.
 
 A lead of an independent test, a skip of 10 s for 2 s after a live feed, its file and the live feed again, no longer shows: that run on real processes reports 2 s.
 

@@ -228,6 +228,10 @@ void StreamTracker::align_file_by_timestamp(Record& record) {
     if (segment.end_timestamp != commit.end_timestamp || !buffer_.has_head(config_.digest_key, commit, offset) ||
         !record.search.compare_range(buffer_, config_.digest_key, commit, offset).value_or(false))
       continue;
+    // A file that ends within the run is its recording. Only a standby has no reason to publish that again.
+    const Record* last = find_record([&](const Record& each) { return each.commit.run == commit.run; });
+    if (!config_.is_standby && last->commit.get_end_offset() - commit.offset + offset >= config_.file.value().size)
+      return;
     file_displacements_[commit.run] = offset - commit.offset;
     other_file_runs_.erase(commit.run);
     return;

@@ -226,6 +226,30 @@ TEST(SuccessionTest, FileContinuesALiveFeedAtAnyOffset) {
   }
 }
 
+// The live stream has the feed from 3 to 20 s, and no end. The file ends with it or earlier.
+TEST(SuccessionTest, FileThatEndsWithinAStoppedLiveStreamPlaysFromItsStart) {
+  for (const Duration duration : {20s, 18s, 12s}) {
+    SCOPED_TRACE(fmt::format("duration={}", duration / 1s));
+    const SuccessionResult result =
+        simulate_succession({{{.start_time = 3s, .shutdown_time = 24s, .input_duration = 20s},
+                              {.kind = kFile, .start_time = 28s, .input_duration = duration}},
+                             58s});
+    EXPECT_EQ(sum_played_duration(result, 0), 17s + duration) << result.log;
+    expect_clean_end(result, 2);
+  }
+}
+
+// The standby searches its file for the live stream only once it has taken over.
+TEST(SuccessionTest, KnownIssueFallbackFileTakesOverLateFromALiveFeed) {
+  const SuccessionResult result =
+      simulate_succession({{{.start_time = 3s, .kill_time = 9500ms},
+                            {.kind = kFile, .start_time = 5s, .input_duration = 20s, .encoder = 1, .is_standby = true}},
+                           30s});
+  EXPECT_GT(result.skipped_duration, 700ms) << result.log;
+  EXPECT_LT(result.skipped_duration, 2s) << result.log;
+  GTEST_SKIP() << "expected failure: viewers skip " << result.skipped_duration / 1ms << " ms";
+}
+
 TEST(SuccessionTest, OtherFileWithTheTimestampsOfALiveFeedPlaysFromItsStart) {
   const SuccessionResult result =
       simulate_succession({{{.start_time = 3s, .kill_time = 9500ms},
