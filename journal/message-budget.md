@@ -1,6 +1,6 @@
 # The message budget
 
-The product has [the third version](#the-third-version). The sections up to [the second version](#the-second-version) describe the first one. Commit 071b21ef has the second, which [was reverted](#why-it-was-reverted).
+The product has [the third version](#the-third-version), with [a later fix](bugs/empty-budget-withholds-jobs.md) of what an empty bucket may withhold. The sections up to [the second version](#the-second-version) describe the first one. Commit 071b21ef has the second, which [was reverted](#why-it-was-reverted).
 
 ## Problem
 

@@ -16,7 +16,7 @@ class MessageBudget {
   // The level may fall below 0, because one pass of a scheduler can address all senders.
   void charge_messages(int message_count);
 
-  // No job is created before this.
+  // While an overload is suspected, no job is created before this.
   [[nodiscard]] TimePoint get_refill_time() const;
   // Whether the viewer spends messages faster than it gets them.
   [[nodiscard]] bool is_scarce() const;

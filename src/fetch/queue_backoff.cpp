@@ -43,6 +43,8 @@ bool have_most_senders_longer_rtt(const FetchState& state, Duration rtt) {
 
 bool QueueBackoff::has_ended_recently(TimePoint now) const { return now < end_time_ + kYieldDuration; }
 
+bool QueueBackoff::has_queue() const { return last_rtt_ > route_rtt_ + kRttIncrement; }
+
 bool QueueBackoff::is_omitted(const Download& download) const {
   return is_active() || download.ingest_time + kMaxResumptionLag < end_time_;
 }

@@ -24,6 +24,8 @@ class QueueBackoff {
   [[nodiscard]] bool is_active() const { return remaining_count_.has_value(); }
   [[nodiscard]] TimePoint get_poll_time() const { return poll_time_; }
   [[nodiscard]] Duration get_last_rtt() const { return last_rtt_; }
+  // Whether the round trip is far above the route's. On a route that has become longer, this ends by itself.
+  [[nodiscard]] bool has_queue() const;
   // Viewers that all caught up after a backoff would fill the queue again.
   [[nodiscard]] bool is_omitted(const Download& download) const;
 

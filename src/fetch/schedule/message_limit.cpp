@@ -55,6 +55,10 @@ int count_reference_rounds(const FetchState& state) {
                  kReferenceRoundDuration);
 }
 
+bool is_overload_suspected(const FetchState& state) {
+  return state.pool_delay > 0ms || state.queue_backoff.has_queue();
+}
+
 bool needs_fewer_messages(const FetchState& state) {
   // The rules for a CPU backlog of the senders already save messages, and keep the rounds that the backlog needs.
   if (state.pool_delay > 0ms && !state.message_budget.is_half_spent()) return false;

@@ -34,6 +34,12 @@ constexpr Duration kMaxWaitDuration = 400ms;
 constexpr double kRoundFailureProbability = 0.01;
 // A range has so many packets that its repair needs further rounds, and they get few copies.
 constexpr double kRangeRepairRoundCount = 2;
+// A request with at most this many rounds gets the copies for this risk of a skip, at any level of the budget.
+constexpr int kFinalRoundCount = 2;
+constexpr double kMaxFinalRoundRisk = 1e-4;
+// The same for one more round, if a segment is shorter than the round trip. One request then carries most of it.
+constexpr double kMaxShortSegmentRisk = 5e-3;
+constexpr Duration kMaxFinalRoundRtt = 1s;  // Above this, those copies would be up to six times the reference rate.
 constexpr int kMaxSpreadSenderCount = 3;  // Under a scarce budget. Each sender costs a message in the other direction.
 constexpr Duration kLinkWaitDuration = 70ms;  // In a shallow queue, a repair waits for a free period.
 // With less time left, a stall of the pool may take all further rounds, so a repair that has failed gets copies.
@@ -88,14 +94,24 @@ int compute_cpu_copy_limit(const FetchState& state, int round_count, bool is_req
   return round_count == 2 ? kCpuBacklogCopyCount : 1;
 }
 
-// How many messages the budget affords for a request whose loss leaves `spare_round_count` rounds.
-int count_affordable_messages(const FetchState& state, double spare_round_count) {
+// No later request can compensate for the last rounds, so an empty budget must not remove their copies.
+double compute_acceptable_risk(const FetchState& state, int round_count) {
+  const double risk = state.message_budget.get_acceptable_risk();
+  if (is_overload_suspected(state) || state.shortest_rtt > kMaxFinalRoundRtt || round_count > kScarceRoundCount)
+    return risk;
+  if (round_count <= kFinalRoundCount) return std::min(risk, kMaxFinalRoundRisk);
+  const bool is_segment_short = state.subscription.profile.get_segment_duration() < state.shortest_rtt;
+  return is_segment_short ? std::min(risk, kMaxShortSegmentRisk) : risk;
+}
+
+// How many messages the budget affords for a request with `round_count` rounds, whose loss leaves `spare_round_count`.
+int count_affordable_messages(const FetchState& state, int round_count, double spare_round_count) {
   if (!needs_fewer_messages(state)) return INT_MAX;
   const double skip_probability = std::pow(kRoundFailureProbability, spare_round_count);
   // Even a clean path may fail, because its sender may die.
   const double loss = std::clamp(state.link.get_loss(), 0.01, kMaxRandomLoss);
   const double run_loss = has_loss_runs(state) ? std::min(state.link.get_run_loss(), 0.9) : loss;
-  const double excess = std::log(skip_probability * loss / state.message_budget.get_acceptable_risk());
+  const double excess = std::log(skip_probability * loss / compute_acceptable_risk(state, round_count));
   return 1 + static_cast<int>(std::ceil(std::max(excess, 0.0) / -std::log(run_loss)));
 }
 
@@ -107,7 +123,7 @@ RequestSpread spread_requests(const FetchState& state, int round_count, int copy
   const int request_copy_count = compute_request_copy_count(state, round_count);
   // In a last round, the loss of one request also takes copies that the other senders' do not make up for.
   const double spare_round_count = round_count <= 1 ? -0.5 : std::min(round_count - 1, kScarceRoundCount);
-  const int message_count = count_affordable_messages(state, spare_round_count);
+  const int message_count = count_affordable_messages(state, round_count, spare_round_count);
   // The packets that the first sender has lost go to a further one.
   if (message_count >= std::min(copy_count + 1, sender_count) * request_copy_count)
     return {sender_count, sender_count * request_copy_count};
@@ -160,7 +176,7 @@ int compute_range_request_copy_count(const FetchState& state, int round_count, b
   const double spare_round_count = std::min(effective_count - 1, kScarceRoundCount) - kRangeRepairRoundCount;
   const bool has_extra_copies = round_count <= kScarceRoundCount && copy_count > 1 && !has_cpu_backlog(state);
   return std::min(has_extra_copies ? copy_count + 2 : copy_count,
-                  count_affordable_messages(state, std::max(spare_round_count, 0.0)));
+                  count_affordable_messages(state, round_count, std::max(spare_round_count, 0.0)));
 }
 
 PacketMask filter_repairs(const FetchState& state, const PartDownload& part, PacketMask packets, const Path& path) {

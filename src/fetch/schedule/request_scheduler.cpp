@@ -29,7 +29,7 @@ TimePoint RequestScheduler::schedule_jobs(TimePoint now) {
   abandon_other_segments(now, forecasts, pass.segments);
 
   budget_.set_rate(now, compute_message_limit(state_, ranges_.compute_reference_range_rate(pass.senders)));
-  if (now < budget_.get_refill_time()) return budget_.get_refill_time();
+  if (is_overload_suspected(state_) && now < budget_.get_refill_time()) return budget_.get_refill_time();
 
   TimePoint next_time = request_due_repairs(pass);
   next_time = std::min(next_time, ranges_.request_ranges(pass));
