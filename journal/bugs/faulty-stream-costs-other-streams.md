@@ -14,3 +14,20 @@ A stream that is alone in its pool no longer yields: the empty default stream ha
 **Cost.** The faulty stream's copies lag in a full pool. In two simulated runs of 40 s, one of its segments each was published with four holders instead of five.
 
 **Tests.** `CopiesOfAFaultyStreamCostViewersOfAnotherNothing` and `FaultyStreamYieldsTheCapacityForAFailover`, which were expected failures. Both cases cost no skip on real processes.
+
+## The fix starved sound streams
+
+An independent test found that a stream which opens with 15 s at 40% of its later bitrate also yields. Its four viewers, all within their grants, skipped 17 to 27 of 31 segments
+when 70 viewers joined another stream, and 2 or 3 after a stall of 1 s. All of its bursts ranked below the other streams' excess and new sessions.
+
+Now only traffic above a client's rate yields. Within it, the stream's viewers and copies share `kViewerClass`, so the copies do not outrank granted viewers. The grants protect the other streams,
+whose playing viewers take them back. A session under 4 s old no longer does; that change comes from reading the code, and has no test or measured gain of its own.
+
+| class of the stream's traffic within its rates | skips of the four viewers, simulated |
+| --- | --- |
+| After all other traffic (before) | 44 of 180 |
+| Between the other viewers' grants and their excess | 47 of 180, probably because new viewers have grants too |
+| Viewers with the other viewers, copies just after them | 0, but it needs another class |
+| Both with the other viewers (kept) | 0 |
+
+`NewViewersCostAStreamAboveItsAdmittedRateNoSkip` shows it. On real processes, the crowd, the stall and both cases above cost the protected viewers no skip.

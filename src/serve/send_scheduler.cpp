@@ -16,8 +16,8 @@ enum PriorityClass : std::uint8_t {
   kTokenExcessClass,
   kExcessClass,
   kNewSessionClass,
-  kYieldingClass,  // The first of the same classes for streams that must yield.
-  kSpareClass = 2 * kYieldingClass
+  kYieldingClass,  // Replaces kExcessClass for streams that must yield.
+  kSpareClass
 };
 // A backlog within the grants drains best by deadline. A deficit of the grants lasts this long after a partial one.
 constexpr Duration kDeficitLifetime = 2s;
@@ -221,18 +221,19 @@ TimePoint SendScheduler::compute_priority(TimePoint now, const Connection& conne
                                           TimePoint& timer) const {
   if (connection.job_priority == JobPriority::kSpareCopy) return deadline + int{kSpareClass} * kPriorityClassOffset;
   const bool is_viewer = connection.role == Claims::Role::kViewer;
-  if (must_yield(connection)) deadline += int{kYieldingClass} * kPriorityClassOffset;
+  const bool is_yielding = must_yield(connection);
   if (has_deficit(now, connection))
     deadline += scale_duration(kMaxSeniorityDelay, seniority_.compute_rank(connection.session));
   if (const TimePoint end_time = get_established_time(connection); is_viewer && is_cpu_bound_ && now < end_time) {
     timer = std::min(timer, end_time);
     return deadline + int{kNewSessionClass} * kPriorityClassOffset;
   }
-  int priority_class = is_viewer ? kViewerClass : kSeederClass;
+  // A yielding stream's viewers need its copies, so those share kViewerClass while they are within their rates.
+  int priority_class = is_viewer || is_yielding ? kViewerClass : kSeederClass;
   TimePoint refill_time = get_refill_time(connection);
   if (is_viewer && is_cpu_bound_) refill_time = std::max(refill_time, connection.message_budget.get_refill_time());
   if (refill_time > now) {
-    priority_class = kExcessClass;
+    priority_class = is_yielding ? kYieldingClass : kExcessClass;
     timer = std::min(timer, refill_time);
   } else if (is_viewer && token_pacer_.get_refill_time(connection.session.token_id) > now) {
     priority_class = kTokenExcessClass;
@@ -332,12 +333,14 @@ void SendScheduler::update_backlog(TimePoint now) {
   const bool has_backlog =
       !ready_.is_empty() && connections_[ready_.get_first_index()].job_priority != JobPriority::kSpareCopy;
   rate_limit_time_ = has_backlog ? std::min(rate_limit_time_, now) : kNever;
-  const bool is_admitted = has_backlog && !must_yield(connections_[ready_.get_first_index()]);
+  const bool is_yielding = has_backlog && must_yield(connections_[ready_.get_first_index()]);
+  const bool is_within_rate = has_backlog && get_refill_time(connections_[ready_.get_first_index()]) <= now;
+  const bool is_admitted = has_backlog && (!is_yielding || is_within_rate);
   admitted_limit_time_ = is_admitted ? std::min(admitted_limit_time_, now) : kNever;
   if (is_saturated(now)) seniority_.update_sample(now, connections_);
   output_.set_media_backlog(has_backlog);
   const bool is_seeder = !ready_.is_empty() && connections_[ready_.get_first_index()].role == Claims::Role::kSeeder;
-  const bool is_urgent = is_seeder && is_admitted && get_refill_time(connections_[ready_.get_first_index()]) <= now;
+  const bool is_urgent = is_seeder && !is_yielding && is_within_rate;
   urgent_backlog_time_ = is_urgent ? std::min(urgent_backlog_time_, now) : kNever;
   if (is_seeder && !is_urgent) spare_backlog_time_ = now;
 }

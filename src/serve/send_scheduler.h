@@ -7,7 +7,7 @@
 // While the CPU is the scarcer resource, a viewer above its message rate counts as above its committed rate, and new
 // sessions come after it, so that admitting too many harms only the latest.
 // While the upload cap is too small for the viewers, the later sessions wait longer. The clients of a stream above its
-// admitted rate come after those of the other streams.
+// admitted rate share the viewers' class within their rates, and follow all but spare jobs above them.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -151,7 +151,7 @@ class SendScheduler {
   TimePoint established_start_time_ = kDistantPast;
   TimePoint burst_time_ = kNever;           // When send_bursts can next make progress.
   TimePoint rate_limit_time_ = kNever;      // Since when due bursts have been waiting for the rate limit.
-  TimePoint admitted_limit_time_ = kNever;  // The same, without those of streams that must yield.
+  TimePoint admitted_limit_time_ = kNever;  // The same, without the excess of streams that must yield.
   TimePoint deficit_time_ = kDistantPast;
   TimePoint cpu_backlog_time_ = kNever;      // The same, for the thread.
   TimePoint late_call_time_ = kDistantPast;  // When bursts last waited for the thread although the rate allowed them.

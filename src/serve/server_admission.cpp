@@ -309,7 +309,8 @@ void Server::update_grant(TimePoint now, const Request& request, std::uint32_t i
   if (grant_request.can_grow && must_yield && !is_seeder) {
     reclaim_grants(now, grant_request, std::min(missing_rate, request.required_rate - previous_rate),
                    connection.session.start_time);
-  } else if (grant_request.can_grow && !must_yield && (is_playing || is_seeder)) {
+  } else if (grant_request.can_grow && !must_yield && (is_seeder || (is_playing && !connection.session.is_new(now)))) {
+    // A new session reports is_playing before it has all its grants, and must not displace playing viewers.
     reclaim_grants(now, grant_request, missing_rate, kDistantPast);
   }
   const DataRate available_rate = ledger_.get_available_rate(connection.role, is_playing);

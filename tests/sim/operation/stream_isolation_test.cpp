@@ -76,6 +76,24 @@ TEST(StreamIsolationTest, FaultyStreamYieldsTheCapacityForAFailover) {
   expect_no_skip_of_late_viewers(result);
 }
 
+// The stream `variable` opens at 40% of its later bitrate, so it exceeds its admitted rate after 16 s.
+void expect_no_skip_after_low_initial_bitrate(const std::string& toml_text) {
+  const SimulationResult result = simulate_rise(R"(duration_s = 45
+      streams = [{name = "variable", bitrate_kbps = 460}, {name = "constant", bitrate_kbps = 1150}]
+      )" + toml_text,
+                                                2.5);
+  for (const NodeIndex viewer : result.world.list_target_nodes("early")) {
+    EXPECT_GE(result.find_events<PlayedEvent>(viewer).size(), 38);
+    EXPECT_EQ(result.find_events<SkippedEvent>(viewer).size(), 0);
+  }
+}
+
+TEST(StreamIsolationTest, NewViewersCostAStreamAboveItsAdmittedRateNoSkip) {
+  expect_no_skip_after_low_initial_bitrate(R"(seeders = [{name = "edge", count = 6, upload_cap_mbps = 12}]
+      viewers = [{name = "early", count = 4, streams = ["variable"], join_s = [0, 1], loss_percent = 2, rtt_ms = 100},
+                 {name = "late", count = 70, streams = ["constant"], join_s = [28, 29], loss_percent = 2, rtt_ms = 100}])");
+}
+
 // The copies of each stream take 15% of the caps.
 TEST(StreamIsolationTest, PoolRefusesTheStreamWhoseCopiesExceedHalfOfTheCaps) {
   const SimulationResult result = simulate_scenario(R"(
