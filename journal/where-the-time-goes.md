@@ -244,3 +244,57 @@ The run used 250 core-hours, of which the start of the machines took 140. It was
 The question: the second table's run skipped 2.8%, and 99% of that was on 27 machines whose software network queued datagrams for a second. Since then the viewer has a [bound on its requests](message-budget.md) (a2c74264) and a
 [backoff behind a shared queue](bugs/shared-queue-collapse.md) (a5434347), and the seeders have changed. Does that help on real machines, and does it cost anything? One machine cannot answer that, because the queue is in the
 machines' network. The smallest cluster that saturates, 38 machines of 2 cores, runs the old and the new version alternately. 500 machines follow only if the new one is clearly better there.
+
+**No gain was measured, and a cost is not excluded.** The new version skipped 24% more, which is within the runs' variation. These machines never had the long queue, so **whether the changes cure the 27 machines is still unknown.**
+500 machines were not requested, and the second table remains the latest at that size.
+
+### The comparison
+
+Real virtual machines: 38 of 2 cores with 200 viewers each, and two of 8 cores. The old version is 853588a2 and the new one 68370863, whose backoff does not yet [wait for a skip](bugs/shared-queue-collapse.md#an-upload-at-home-caused-backoffs).
+All runs used the same machines, 80 s apart, and no machine or run was excluded. Three pairs were planned. Stolen time rose with each of those six runs, and the new version was always second, so three more pairs followed in the other order.
+
+Each cell has the old version and then the new one. A run has 394,727 to 396,858 viewer-segments, every viewer started, and `recovery` was the only violation.
+
+| seed | first | skipped | `recovery` | skips reported before the takeover | joins of over 5 s | stolen cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 19 | old | 613; 1,167 | 25; 32 | 0; 14 | 0; 2 | 0.08; 0.10 |
+| 5802 | old | 1,080; 1,010 | 69; 58 | 15; 1 | 1; 0 | 0.10; 0.12 |
+| 5803 | old | 1,338; 2,173 | 69; 76 | 1; 477 | 0; 10 | 0.14; 0.15 |
+| 5804 | new | 1,148; 1,368 | 71; 55 | 8; 31 | 0; 5 | 0.12; 0.15 |
+| 5805 | new | 2,325; 2,012 | 89; 71 | 2; 28 | 0; 13 | 0.13; 0.12 |
+| 5806 | new | 785; 1,317 | 40; 63 | 1; 70 | 0; 15 | 0.16; 0.13 |
+| **All** | | **7,289 of 2,374,902; 9,047 of 2,374,464** | **363; 355** | **27; 621** | **1; 45**, of 45,600 | |
+
+The six differences give a 95% interval from 13% fewer skips to 61% more.
+
+| mean of the six runs, for one machine from 20 to 60 s | old | new |
+| --- | --- | --- |
+| Busy cores; the limit is 0.72, from one bare load | 1.23 | 1.23 |
+| Cores of the viewers' process | 0.268 | 0.272 |
+| Datagrams received a second | 4,443 | 4,410 |
+
+**The guess that a saturated small cluster shows the large one's failure was wrong.** No machine's median round trip exceeded 31 ms in any run, against 940 ms on the 27 machines, and only single probes took up to 1.1 s. With 2 cores, the viewers' process
+becomes late first, by up to 0.54 s. Four fifths of the skips are `late`, which is the backoff of a starved viewer, and only 63 and 100 are `congestion`. The queue backoff is disabled while a viewer's own process is saturated.
+
+Over nine tenths of both versions' skips follow the takeover, which raises the datagrams by 22 to 53% for 7 s. The request bound does not lower that peak. That is what stands in the way on these machines.
+
+### A suspected cost: joins on a saturated machine
+
+The new version had slow joins in five runs, and the old one in one. They began after 16 s, on three machines, and one machine had 34 of the 45. One machine in one run had 434 of the 621 early skips, with 0.6 stolen cores.
+
+It did not repeat with a controlled shortage. On real processes on one busy machine, 200 viewers joined within 20 s under a CPU quota, where they use 0.26 cores without one. Both versions ran at the same time, for 35 s, with seeds 5811 to 5816.
+
+| quota, cores | skipped, of about 31,000 | the worst run | `not_started` among them |
+| --- | --- | --- | --- |
+| 0.18 | 160; 191 | 79; 81 | 43; 33 |
+| 0.15 | 2,387; 1,533 | 941; 765 | 497; 507 |
+| 0.12 | 5,439; 5,565 | 1,203; 1,392 | 1,321; 1,020 |
+
+The old version also had 10 slow joins in the pair below, 8 of them on machines without a cap. The difference may therefore only show which machines saturated before the last joins. It is neither confirmed nor traced to a commit.
+
+### A rate cap does not make the queue
+
+In one more pair, with seed 5807, the networks of two machines were capped at 750 and 850 Mbit/s in each direction, where a machine receives about 900. Their round trips stayed under 0.15 s until the takeover, so this did not test the backoff either.
+The two machines skipped 198 and 4 with the old version, and 379 and 33 with the new one. All machines skipped 1,482 of 395,472 and 1,852 of 395,537, with 57 and 78 `recovery` violations and 10 and 16 slow joins. One pair proves nothing, but it is again no gain.
+
+The long queue has appeared only on machines of 3 cores with much stolen time, which were 5% of 498. A next comparison needs enough such machines to include several, and both versions on the same ones. These 14 runs used 35 core-hours.
