@@ -72,3 +72,28 @@ twelve fail there too. One passed on both. The other ten are known issues, and o
 
 - The script for HTTP/3 violations is newly failing. Its client reports a close only after three probe timeouts, which include the seeder's ACK delay of 250 ms, and the script waits 0.5 s. With 1.5 s, every close has the right code.
 - A returning publisher cost 8 and 10 skips, against 3 in one run of the earlier build. That known issue may have become worse.
+
+## A second pass over the whole system
+
+Three testers ran 853588a2 on real processes for about half an hour each, and three more tried the fixes of the same day.
+
+| what was tested | finds | regressions among them |
+| --- | --- | --- |
+| The core: 88 random fault cases with 17,604 played segments, and about 90 directed ones | 4 | 2 |
+| The page and the connectors | 7 | 2 |
+| The operator's tools, with three rolling upgrades or downgrades without a skip | 7 | 1, and one that needs both releases |
+| The fixes of publishers and takeovers | 7 | 6 |
+| The fixes of admission and of the viewer's requests | 4 | 4 |
+| The fixes of the page | 4 | 3 |
+
+The scripts of the first 18 pass. Thirteen regressions in the fixes is as many as in the first pass, and their own fixes have had no tester.
+
+These leads are not traced:
+
+- A viewer that joined during a split exited with "ended before any of it was played".
+- Under CPU overload, a waiting file of 3 s or less exited with 1, unpublished.
+- A file's publisher exits with 0 although the stream lacks the file's start.
+- By reading: `returnToLive()` after a long pause fires all passed cues at once, `autoplay` may cancel an early `pausePlayback()`, and the `fsync` of each segment may block appends on a slow ext4 disk.
+- 200 seeders on two cores collapsed without any fault.
+- A restart of a busy pool cost WebSocket viewers 1,170 and 1,358 of 9,600 segments, against 769 in one run of 853588a2.
+- Simulated: 300 kbit/s in 250 ms segments at a 1 s delay, with two killed seeders, skipped 26 to 32 against 0 to 8 before the request budget.

@@ -387,3 +387,22 @@ Two testers who had not written them read every changed test from 38a0f955 to 95
 
 Two new tests were loosened by their authors before they settled, and have no separate verdict. `RetransmissionsOfANearLinkDoNotPassForAQueue` permits 3 skips of 384 instead of none; it has 1 with its fix and 5 without.
 `SwitchFetchesNoPrerollFromSendersThatAreShortOfCpuTime` counts viewers instead of comparing medians, and that form was not run without its fix.
+
+## The fixes of admission, deadlines and the page
+
+Three testers who had not written them read the changed tests from 853588a2 to c565c263. These are laxer or narrower, and they found the others no laxer.
+
+| what changed | account |
+| --- | --- |
+| `BurstOfTheBitrateShedsNoViewer` permits 5 skips for one viewer instead of 3. | Laxer there. The earliest viewers may skip 17 instead of 42, and all 66 instead of 90. |
+| Three cases of `SuccessionTest` accept up to 7 s of lost live input. | They used to require that it was played after its deadline. |
+| `NewViewersSkipBehindAShaperWithADeepQueue` may show its expected failure on any of 8 seeds. | Laxer. It has an upper bound now. |
+| `test_long_seeder_list.py` is deleted. | Its simulated replacement is stricter, but runs no real processes. |
+| `AcknowledgementsJoinTheBursts` has bursts 80 ms apart instead of 350. | It follows the shorter ACK delay. |
+| `LongerRoundTripOfALossyLinkDoesNotPassForAQueue` requires 98% instead of 85%. | It lost its expected failure for 100%. |
+
+These later changes have no independent verdict:
+
+- `test_distant_publisher_keeps_up_with_short_segments` has a stall within the first 15 segments as an expected failure. In 853588a2, any stall was one.
+- The last commits of the CPU-bound pool changed three simulated tests and the simulator's model of a restart; see their journal files.
+- The tests that came with the fixes of the testers' regressions.

@@ -24,3 +24,6 @@ must continue. The script therefore still fails on real processes, with three co
 
 **Tests.** `CongestedSeederTest.LostHeartbeatsDoNotLowerTheQuorum`, `PublisherTest.SilentSeederIsTheSpareForAWholeWindow`, `ProgressTest.LaggingSeederIsTheSpare`, and the expected failure
 `SlowNodeTest.KnownIssueQuorumCountsSeedersThatAreCutOff`, which now requires all four reachable holders.
+
+**A cost that a tester measured.** With six seeders, of which one was killed, a second that got 45% loss or an MTU black hole within 33 s delayed a commit. A viewer with the automatic delay then skipped a segment in 6 of 6 runs, and none before the fix.
+Delays of 2 and 4 s skipped nothing. The fix stays, since too few copies are worse. This case has no test.

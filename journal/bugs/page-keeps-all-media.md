@@ -17,4 +17,7 @@ only the two references was rejected: the next closure would have brought the le
 
 **Long run.** `tests/e2e/measure_long_playback.py 41` played 41 minutes of 4 Mbit/s on one busy machine, with 20 replays, 20 pauses, 3 switches
 and 12 renewals in each browser, and no unreported fault of the picture or the sound. All of Chromium's processes took 617 MB in the first
-third and 656 MB in the last, with one step after the first switch. Firefox took 618 and 630 MB. The full 90 minutes were not run.
+third and 656 MB in the last, with one step after the first switch. Firefox took 618 and 630 MB.
+
+The full 90 minutes ran later, with the page of 9f5ec4fc, beside builds on the same cores. Each browser had 44 replays, 44 pauses, 7 switches and 27 renewals, and no unreported fault. Chromium took 509 MB in the first third and 476 MB in the last,
+with single samples of up to about 660 MB, and Firefox 616 and 626 MB. That predates the changes for steps of the timestamps.
