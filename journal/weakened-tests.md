@@ -406,3 +406,5 @@ These later changes have no independent verdict:
 - `test_distant_publisher_keeps_up_with_short_segments` has a stall within the first 15 segments as an expected failure. In 853588a2, any stall was one.
 - The last commits of the CPU-bound pool changed three simulated tests and the simulator's model of a restart; see their journal files.
 - The tests that came with the fixes of the testers' regressions.
+- **Laxer, after a failing run:** the expected failure `TwoStalls` permits 8 `recovery` violations instead of 4, which is two viewers instead of one. It stops at its first violating seed, so its bound held by chance. On seeds 1 to 16, 853588a2 has
+  violations on six (2, 6, 7, 8, 8 and 24), and b855270b on two (8 and 8). The latter skips 8% more in that scenario, about 2,220 against 2,055, which is not traced.

@@ -68,3 +68,13 @@ a copy after 1.2 s fails about one time in ten, and the original a few times in 
 
 The two collapses were not traced, and their skip reasons were not recorded. The older build ran beside the first of them with half as many viewers, and did not collapse.
 The cores also ran other work, so `load` or the link emulator may have lacked CPU time. The other suspects are the conditional window, BBR's restart in long runs, and the commits that the rebase added.
+
+They were then repeated with the code of b855270b and of 853588a2, one run each.
+
+| case | 853588a2 | b855270b |
+| --- | --- | --- |
+| `10%`, 36 viewers, 140 s, on cores with little other work | 122 of 4,846 | 19 of 4,846 |
+| `match`, 80 viewers, 50 s | 1,573 of 3,628 | 1,155 of 3,653 |
+| `match`, 80 viewers, 230 s | not run | 14,362 of 18,044 |
+
+So the first collapse did not recur, and the second is no regression. Its cause is still unknown. The one emulator of all 80 links is my suspect, but I did not measure its CPU time.

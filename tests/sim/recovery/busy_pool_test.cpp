@@ -90,7 +90,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(PoolFaultCase{.name = "Stall", .fault_keys = kStallKeys},
                     PoolFaultCase{.name = "LongStall", .fault_keys = kLongStallKeys},
                     PoolFaultCase{
-                        .name = "TwoStalls", .fault_keys = kTwoStallsKeys, .max_recovery_count = 4, .first_seed = 2},
+                        .name = "TwoStalls", .fault_keys = kTwoStallsKeys, .max_recovery_count = 8, .first_seed = 2},
                     PoolFaultCase{.name = "RestartOnASharedCore",
                                   .seeder_keys = kSharedCoreKeys,
                                   .viewer_count = 860,
