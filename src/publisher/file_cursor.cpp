@@ -12,41 +12,11 @@ constexpr Duration kMaxUnpublishedAge = 500ms;
 constexpr Duration kMaxFirstCommitDelay = 2s;
 // Bounds the input that queues for the publisher's thread.
 constexpr Duration kMaxUnpacedDuration = 4s;
-// Below the lead of a bisection's final probe, so that it reads nothing beyond the stream's end.
-constexpr Duration kProbeReadDuration = 2s;
 
 }  // namespace
 
-bool FileCursor::begin_search(const Commit& predecessor, InputOffset file_size, InputOffset resume_offset,
-                              TimePoint timeout) {
-  const StreamTracker::Record* newest = tracker_.find_record([&](const StreamTracker::Record& each) {
-    return each.commit.run == predecessor.run && has_searchable_media(each.commit);
-  });
-  if (newest == nullptr || newest->is_locked() || predecessor.flags.is_end_of_stream ||
-      !tracker_.is_concurrent(predecessor) || std::exchange(searched_run_, predecessor.run) == predecessor.run)
-    return false;
-  search_ = Search{{newest->commit, file_size}, resume_offset, timeout};
-  seek_offset_ = search_->bisection.get_probe_offset();
-  seek_commit_.reset();
-  return_offset_.reset();
-  return true;
-}
-
-void FileCursor::update_search(TimePoint now) {
-  FileBisection& bisection = search_.value().bisection;
-  if (const StreamTracker::Record* target = find_target(); target != nullptr && target->commit.run == searched_run_)
-    return search_.reset();
-  const bool is_probe_complete = bisection.evaluate_probe(buffer_);
-  if (bisection.has_finished() || now >= search_.value().timeout) {
-    seek_offset_ = std::exchange(search_, std::nullopt).value().resume_offset;
-  } else if (is_probe_complete) {
-    seek_offset_ = bisection.get_probe_offset();
-  }
-}
-
-void FileCursor::update_target(TimePoint now) {
-  if (search_ && !seek_offset_) update_search(now);
-  if (seek_offset_ || search_) return;
+void FileCursor::update_target() {
+  if (seek_offset_) return;
   const StreamTracker::Record* target = find_target();
   if (return_offset_ && (target == nullptr || target->commit.run != seek_commit_.value().run)) {
     seek_offset_ = std::exchange(return_offset_, std::nullopt);
@@ -58,14 +28,13 @@ void FileCursor::update_target(TimePoint now) {
   const bool is_confirmed = tracker_.find_record(confirms_run) != nullptr;
   if (is_confirmed) return_offset_.reset();
   // A file that another input has replaced plays on like a live feed.
-  const bool has_passed = target->get_begin_offset() < buffer_.get_begin_offset() &&
-                          &commit == tracker_.get_newest_commit() &&
+  const bool has_passed = commit.offset < buffer_.get_begin_offset() && &commit == tracker_.get_newest_commit() &&
                           tracker_.find_location(commit.descriptor.segment) == nullptr;
-  const bool is_distant = target->get_begin_offset() > buffer_.get_end_offset() &&
+  const bool is_distant = commit.offset > buffer_.get_end_offset() &&
                           measure_distance(commit).value_or(Duration::max()) > kMaxUnpacedDuration;
   if (!has_passed && !is_distant) return;
   if (!is_confirmed) return_offset_ = return_offset_.value_or(buffer_.get_begin_offset());
-  seek_offset_ = target->get_begin_offset();
+  seek_offset_ = commit.offset;
   seek_commit_ = commit;
 }
 
@@ -76,9 +45,8 @@ void FileCursor::record_seek() {
 
 bool FileCursor::is_seeking() const {
   const StreamTracker::Record* target = find_target();
-  return seek_offset_ || search_ ||
-         (target != nullptr && !buffer_.has_ended() &&
-          (buffer_.get_segments().empty() || buffer_.get_finished_offset() < target->get_end_offset()));
+  return seek_offset_ || (target != nullptr && !buffer_.has_ended() &&
+                          (buffer_.get_segments().empty() || buffer_.get_finished_offset() < target->get_end_offset()));
 }
 
 std::optional<Duration> FileCursor::measure_distance(const Commit& target) const {
@@ -92,7 +60,6 @@ std::optional<Duration> FileCursor::measure_distance(const Commit& target) const
 
 ReadRequest FileCursor::get_read_request(TimePoint now) const {
   if (seek_offset_) return {.seek_offset = seek_offset_, .seek_commit = seek_commit_};
-  if (search_) return {.unpaced_duration = kProbeReadDuration};
   const StreamTracker::Record* target = find_target();
   if (is_seeking())
     return {.unpaced_duration = std::max(measure_distance(target->commit).value_or(0s) - kCutTolerance, kCutTolerance)};

@@ -1,7 +1,6 @@
 // A file has no live edge, so the commits of its run decide where it is read.
 #pragma once
 
-#include "publisher/file_bisection.h"
 #include "publisher/stream_tracker.h"
 
 namespace braidcast {
@@ -20,10 +19,7 @@ class FileCursor {
   FileCursor(InputBuffer& buffer, StreamTracker& tracker) : buffer_(buffer), tracker_(tracker) {}
 
   // Call it after each update of the locks, until the publisher has accepted the end of the file.
-  void update_target(TimePoint now);
-  // Searches the file of `file_size` for the live stream of `predecessor`, once for each run, and returns whether that
-  // has begun. Unless it finds that stream by `timeout`, the file continues at `resume_offset`.
-  bool begin_search(const Commit& predecessor, InputOffset file_size, InputOffset resume_offset, TimePoint timeout);
+  void update_target();
   // The driver has carried out the requested seek.
   void record_seek();
 
@@ -32,13 +28,6 @@ class FileCursor {
   [[nodiscard]] ReadRequest get_read_request(TimePoint now) const;
 
  private:
-  struct Search {
-    FileBisection bisection;
-    InputOffset resume_offset = 0;
-    TimePoint timeout{};
-  };
-
-  void update_search(TimePoint now);
   // The newest commit that has, or may have, bytes of this file.
   [[nodiscard]] const StreamTracker::Record* find_target() const {
     return tracker_.find_record(&StreamTracker::Record::is_locked);
@@ -51,8 +40,6 @@ class FileCursor {
   std::optional<InputOffset> seek_offset_;
   std::optional<Commit> seek_commit_;         // The buffer's positions count from its start.
   std::optional<InputOffset> return_offset_;  // Where the file continues if that is another file's commit.
-  std::optional<Search> search_;
-  RunId searched_run_ = 0;
 };
 
 }  // namespace braidcast

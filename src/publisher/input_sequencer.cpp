@@ -95,7 +95,7 @@ void InputSequencer::end_epoch() {
 void InputSequencer::update_locks(TimePoint now) {
   if (has_resumed()) return;
   tracker_.update_locks(now);
-  if (config_.file && !has_input_ended_) cursor_.update_target(now);
+  if (config_.file && !has_input_ended_) cursor_.update_target();
 }
 
 void InputSequencer::check_confirmations(TimePoint now, const SeederRegistry& registry) {
@@ -282,9 +282,6 @@ bool InputSequencer::resume_stream(TimePoint now) {
   has_awaited_comparison_ |= !point && !buffer_.get_segments().empty();
   if (!point) return false;
   const Commit* commit = predecessor_ ? &predecessor_->commit : nullptr;
-  if (commit != nullptr && config_.file && !has_input_ended_ &&
-      cursor_.begin_search(*commit, config_.file->size, point->offset, now + config_.max_segment_age))
-    return false;
   // A timeout of the predecessor's segmenter may have cut where this one's has not.
   if (commit != nullptr) cut_input_after(*commit);
   // The input has ended with nothing to add, and the viewers must still learn of the end.

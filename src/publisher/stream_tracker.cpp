@@ -191,50 +191,24 @@ void StreamTracker::update_live_lock(TimePoint now, Record& record, LockContext 
 }
 
 // The offsets of a file's run are those of the file, so one digest decides. So are those of a live stream's first run,
-// if it began with the file's first byte. Those of any other live run are displaced.
+// if it began with the file's first byte.
 void StreamTracker::update_file_lock(Record& record) {
   const Commit& commit = record.commit;
-  const auto is_unaligned = [&] {
-    return other_file_runs_.contains(commit.run) ||
-           (commit.file_fingerprint == 0 && commit.run != commit.descriptor.timeline &&
-            !file_displacements_.contains(commit.run));
-  };
-  if (is_unaligned()) align_file_by_timestamp(record);
-  const auto entry = file_displacements_.find(commit.run);
-  const std::uint64_t displacement = entry != file_displacements_.end() ? entry->second : 0;
-  const InputOffset offset = commit.offset + displacement;
-  // The file may begin later than the run.
-  if (is_unaligned() || static_cast<std::int64_t>(offset) < 0) return record.lock.reset();
-  const std::optional<bool> is_equal = record.search.compare_range(buffer_, config_.digest_key, commit, offset);
+  if (other_file_runs_.contains(commit.run) ||
+      (commit.file_fingerprint == 0 && !record.lock && commit.run != commit.descriptor.timeline))
+    return record.lock.reset();
+  const std::optional<bool> is_equal = record.search.compare_range(buffer_, config_.digest_key, commit, commit.offset);
   const bool is_identified = commit.file_fingerprint == config_.file.value().fingerprint || ranges_.has_run(commit.run);
-  const bool can_compare = commit.media_size > 0 && offset + commit.media_size <= config_.file->size &&
+  const bool can_compare = commit.media_size > 0 && commit.get_end_offset() <= config_.file->size &&
                            (is_equal.has_value() || !buffer_.has_ended());
   if (is_equal.value_or(true) && (is_identified || can_compare)) {
-    record.lock = FeedLock{Evidence::kProven, {Alignment{displacement}}};
+    record.lock = FeedLock{Evidence::kProven, {Alignment{}}};
   } else {
     record.lock.reset();
     other_file_runs_.insert(commit.run);
     for (auto& [segment, other] : records_) {
       if (other.commit.run == commit.run && !other.location) other.lock.reset();
     }
-  }
-}
-
-void StreamTracker::align_file_by_timestamp(Record& record) {
-  const Commit& commit = record.commit;
-  if (!has_searchable_media(commit) || file_displacements_.contains(commit.run)) return;
-  for (const InputSegment& segment : buffer_.get_segments()) {
-    const InputOffset offset = segment.get_end_offset() - commit.media_size;
-    if (segment.end_timestamp != commit.end_timestamp || !buffer_.has_head(config_.digest_key, commit, offset) ||
-        !record.search.compare_range(buffer_, config_.digest_key, commit, offset).value_or(false))
-      continue;
-    // A file that ends within the run is its recording. Only a standby has no reason to publish that again.
-    const Record* last = find_record([&](const Record& each) { return each.commit.run == commit.run; });
-    if (!config_.is_standby && last->commit.get_end_offset() - commit.offset + offset >= config_.file.value().size)
-      return;
-    file_displacements_[commit.run] = offset - commit.offset;
-    other_file_runs_.erase(commit.run);
-    return;
   }
 }
 

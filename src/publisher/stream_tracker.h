@@ -33,11 +33,6 @@ struct InputConfig {
   std::optional<Duration> declared_feed_delay;
 };
 
-// Whether `commit` is of a live feed, and can be found in a file by its timestamp.
-inline bool has_searchable_media(const Commit& commit) {
-  return commit.file_fingerprint == 0 && commit.end_timestamp != 0 && commit.media_size >= kHeadSize;
-}
-
 class StreamTracker {
  public:
   struct Location {
@@ -65,8 +60,7 @@ class StreamTracker {
     [[nodiscard]] bool is_proven() const { return location && lock->is_exact(); }
     [[nodiscard]] bool is_locked() const { return lock.has_value(); }
     [[nodiscard]] TimePoint get_expected_time() const { return declared_time + known_lag.value_or(0s); }
-    // Both are in the input, which may have yet to reach them. They require is_locked.
-    [[nodiscard]] InputOffset get_begin_offset() const { return get_end_offset() - commit.media_size; }
+    // In the input, which may have yet to reach it. Requires is_locked.
     [[nodiscard]] InputOffset get_end_offset() const {
       return commit.get_end_offset() + lock.value().get_latest().displacement;
     }
@@ -144,8 +138,6 @@ class StreamTracker {
   void remove_refuted_alignments(Record& record) const;
   void update_live_lock(TimePoint now, Record& record, LockContext context, PathState& path);
   void update_file_lock(Record& record);
-  // Records the displacement of a live run, if the buffered part of the file has its commit at the same timestamp.
-  void align_file_by_timestamp(Record& record);
   // `previous` is the last located record of the same run, or null.
   [[nodiscard]] std::optional<Location> locate_record(const Record& record, const Record* previous) const;
 
@@ -155,7 +147,6 @@ class StreamTracker {
   std::map<SegmentNumber, Record> records_;
   std::map<SegmentNumber, Duration> clock_offsets_;  // By epoch.
   std::set<RunId> other_file_runs_;
-  std::map<RunId, std::uint64_t> file_displacements_;  // Of the live runs that do not begin with the file.
   Duration transport_delay_{};
   std::uint32_t flow_ = 0;
   bool is_input_remuxed_ = false;

@@ -305,11 +305,11 @@ TEST_F(StreamTrackerTest, FileSeeksToTheNewestCommitAndReturnsIfItsBytesDiffer) 
   config_.file = {1, 2 * kOffset};
   FileCursor cursor(buffer_, tracker_);
   add_commit({.offset = kOffset, .file_fingerprint = 1}, 1);
-  cursor.update_target(TimePoint{});
+  cursor.update_target();
   EXPECT_EQ(cursor.get_read_request(now_).seek_offset, kOffset);
   cursor.record_seek();
   append_segment(2);
-  cursor.update_target(TimePoint{});
+  cursor.update_target();
   EXPECT_EQ(cursor.get_read_request(now_).seek_offset, 0);
 }
 
@@ -321,7 +321,7 @@ TEST_F(StreamTrackerTest, FileIsNotSearchedForALaterRunOfALiveFeed) {
   commit.run = 2;
   tracker_.add_commit(commit);
   tracker_.update_locks(now_);
-  cursor.update_target(TimePoint{});
+  cursor.update_target();
   EXPECT_FALSE(cursor.is_seeking());
   now_ += 2s;
   append_segment(1);
