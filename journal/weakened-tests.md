@@ -408,3 +408,4 @@ These later changes have no independent verdict:
 - The tests that came with the fixes of the testers' regressions.
 - **Laxer, after a failing run:** the expected failure `TwoStalls` permits 8 `recovery` violations instead of 4, which is two viewers instead of one. It stops at its first violating seed, so its bound held by chance. On seeds 1 to 16, 853588a2 has
   violations on six (2, 6, 7, 8, 8 and 24), and b855270b on two (8 and 8). The latter skips 8% more in that scenario, about 2,220 against 2,055, which is not traced.
+- The message bound of the worst link at a delay of 2 s, which was new, is now an expected failure with a limit of 8 times. Meeting it [cost segments](bugs/empty-budget-withholds-jobs.md).

@@ -12,7 +12,7 @@ A stream that is alone in its pool no longer yields: the empty default stream ha
 **Wrong guess.** I first required the other stream to be live. At its end, the faulty stream's earlier viewers then shed its viewers during their last segments.
 
 **Cost.** The faulty stream's copies lag in a full pool. In two simulated runs of 40 s, one of its segments each was published with four holders instead of five.
-The lag is probably not the cause: in seed 1 that is the first segment, at 1.2 s, and the bitrate rises at 16 s. The scenario without the rise has no violation in 12 seeds. It is not traced, and the test has it as an expected failure.
+The lag is probably not the cause: in seed 1 that is the first segment, at 1.2 s, and the bitrate rises at 16 s. The scenario without the rise has no violation in 12 seeds. It was never traced. That seed has had no violation since granted copies stopped yielding, and the test now checks all promises.
 
 **Tests.** `CopiesOfAFaultyStreamCostViewersOfAnotherNothing` and `FaultyStreamYieldsTheCapacityForAFailover`, which were expected failures. Both cases cost no skip on real processes.
 

@@ -10,6 +10,7 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kReferenceRtt = 100ms;
+constexpr Duration kMaxSupportedRtt = 350ms;  // 300 ms, and jitter.
 constexpr Duration kReferenceRoundDuration = 150ms;
 constexpr int kFewRoundCount = kScarceRoundCount + 1;  // The repairs of such a segment have scarce rounds.
 constexpr double kLimitFactor = 1.9;  // Of the reference. The rest of a factor of 2 is for the polls of silent senders.
@@ -62,6 +63,8 @@ bool is_overload_suspected(const FetchState& state) {
 bool needs_fewer_messages(const FetchState& state) {
   // The rules for a CPU backlog of the senders already save messages, and keep the rounds that the backlog needs.
   if (state.pool_delay > 0ms && !state.message_budget.is_half_spent()) return false;
+  // On the supported links, the copies are what keeps the promise at a short live delay.
+  if (state.shortest_rtt <= kMaxSupportedRtt && !is_overload_suspected(state)) return false;
   return state.message_budget.is_scarce() ||
          (is_round_trip_long(state, kFewRoundCount) &&
           state.link.get_link_rate() > compute_wire_rate(state) * kMinSavingHeadroom);

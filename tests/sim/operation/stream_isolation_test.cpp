@@ -63,9 +63,7 @@ TEST(StreamIsolationTest, CopiesOfAFaultyStreamCostViewersOfAnotherNothing) {
       viewers = [{name = "late", count = 130, streams = ["sound"], join_s = [0, 3], loss_percent = 2, rtt_ms = 60}])",
                                                 7.5);
   expect_no_skip_of_late_viewers(result);
-  const auto replication_count = result.report.violations.counts.at(static_cast<std::size_t>(Promise::kReplication));
-  ASSERT_LE(replication_count, 2) << format_report_summary(result.report);
-  if (replication_count > 0) GTEST_SKIP() << "expected failure: " << format_report_summary(result.report);
+  EXPECT_TRUE(check_report(result.report));
 }
 
 TEST(StreamIsolationTest, FaultyStreamYieldsTheCapacityForAFailover) {
