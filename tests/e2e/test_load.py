@@ -2,8 +2,6 @@
 import json
 import subprocess
 
-import pytest
-
 from processes import BRAIDCAST, allocate_address, run_braidcast
 from streams import FFMPEG
 

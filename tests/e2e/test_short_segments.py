@@ -2,6 +2,8 @@
 import re
 import signal
 
+import pytest
+
 from feeds import Feed
 from players import start_http_viewer
 from processes import allocate_address, fetch_url, wait_until
