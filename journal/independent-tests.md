@@ -97,3 +97,16 @@ These leads are not traced:
 - 200 seeders on two cores collapsed without any fault.
 - A restart of a busy pool cost WebSocket viewers 1,170 and 1,358 of 9,600 segments, against 769 in one run of 853588a2.
 - Simulated: 300 kbit/s in 250 ms segments at a 1 s delay, with two killed seeders, skipped 26 to 32 against 0 to 8 before the request budget.
+
+### The searches afterwards
+
+These are simulated, on fresh seeds, with the code of 86f5a186. 0.4.0 did not run on the same seeds.
+
+| check | result | target |
+| --- | --- | --- |
+| Changing links, 600 seeds from 9910001 | 15 of 2,313,138 skipped, in 10 scenarios; no violation. 0.4.0 skipped 186 on other seeds. | 2 |
+| `brief`, 400 seeds from 9920001 | No violation. Nine seeds timed out at idle priority, and passed when repeated. The others skipped 1,020 of 666,990. | None |
+| `hostile`, 400 seeds from 9920001 | 26 scenarios: `recovery` 24 and `deadline` 3. 0.3.0 had 21 on other seeds. | About 10 |
+
+The three `deadline` seeds are 9920151, 9920354 and 9920393. Viewers report 1 s more than is missing, after losses of 23 to 39 s, and 0.4.0 has as many violations on them. That wrong answer is not traced and has no test.
+Seven of the ten scenarios with changing links have a slow, lossy or changing seeder. On the same 600 seeds, 853588a2 skips 11, in 7 scenarios. The `brief` search did not run with browsers or named streams.
