@@ -81,7 +81,7 @@ Three testers ran 853588a2 on real processes for about half an hour each, and th
 | --- | --- | --- |
 | The core: 88 random fault cases with 17,604 played segments, and about 90 directed ones | 4 | 2 |
 | The page and the connectors | 7 | 2 |
-| The operator's tools, with three rolling upgrades or downgrades without a skip | 7 | 1, and one that needs both releases |
+| The operator's tools, with three rolling upgrades or downgrades without a skip | 7 | 1, which needs both releases |
 | The fixes of publishers and takeovers | 7 | 6 |
 | The fixes of admission and of the viewer's requests | 4 | 4 |
 | The fixes of the page | 4 | 3 |
