@@ -136,3 +136,8 @@ not strictly needed cost 0.07**. The estimate of 0.13 for 100 viewers was too hi
 
 That computing is flat. In a profile of the viewers' process on one machine, scheduling had 22%, the rest of the viewer 22%, the emulated link and the records about 22%, the comparison of packets 5%, and the kernel 25%. No function of Braidcast had over 3%.
 The bare load also carries a tenth fewer bytes than any protocol could, because it has no headers, manifests, lost packets or replication. The limit was not raised for that.
+
+## Does the backoff behind a shared queue help at full size?
+
+On 500 machines, 27 whose tunnel queued datagrams for a second had 99% of the skips. The message budget and the queue backoff were written for that, but no such queue formed on 40 machines, so neither has met its cause.
+Only 500 machines can say whether they help or harm. Sets of machines differ more than versions do, so one set runs 10a39a90 and then 853588a2, which lacks both.
