@@ -94,6 +94,57 @@ def test_state_directories_event_files_and_position_file_are_continued(deploymen
     assert not any("ignoring" in process.read_log() for process in (publisher, recorder, seeders[0]))
 
 
+@pytest.mark.parametrize("release", [path for path in RELEASES if (path / "named_stream").exists()], ids=get_version)
+def test_keys_state_and_session_log_of_a_named_stream_are_continued(deployment, release):
+    use_keys(deployment, release)
+    keys = release / "named_stream"
+    state = shutil.copytree(release / "state", deployment.directory / "state")
+    session_log_path = state / "seeder" / "sessions.jsonl"
+    address = allocate_address()
+    seeders = [deployment.start_seeder("--peers", address, "--state-directory", state / "seeder",
+                                       "--session-log", session_log_path, address=address),
+               *deployment.start_seeders(2, "--peers", address)]
+
+    def read_session_totals():
+        report_path = deployment.directory / "audience.json"
+        result = run_braidcast("audience-report", session_log_path, "--report", report_path, check=True)
+        assert "ignoring" not in result.stderr
+        report = json.loads(report_path.read_text())
+        return report["unique_tokens"], report["played_segments"]
+
+    def start_viewer(token_path, *arguments):
+        return deployment.start_viewer("--token-file", token_path, "--stream", "league/match1", "--seeders", address,
+                                       *arguments)
+
+    def start_publisher(key_name, *arguments):
+        return deployment.start_publisher(release / "recording.ts", "--key", keys / key_name, "--seeders", address,
+                                          *arguments, address=allocate_address())
+
+    def issue_token(key_name):
+        token_path = deployment.directory / f"{key_name}.token"
+        run_braidcast("token", "--key", keys / key_name, "--streams", "league", "--output", token_path, check=True)
+        return token_path
+
+    assert read_session_totals() == (2, 4)  # As that release reported them.
+    recording_path = state / "named_recorder" / "recording.ts"
+    recorder = start_viewer(keys / "fan.token", "--output", recording_path)
+    viewer = start_viewer(issue_token("issuer.key"))
+    for process in (recorder, viewer):
+        process.wait_for_log("carries no stream of that name")
+    for process in (start_viewer(issue_token("withdrawn_issuer.key")), start_publisher("revoked_stream.key")):
+        assert process.wait(timeout=60) == 1 and "was revoked" in process.read_log()
+    publisher = start_publisher("stream.key", "--state-directory", state / "named_publisher")
+    assert [process.wait(timeout=60) for process in (publisher, recorder, viewer)] == [0, 0, 0]
+
+    recording = (release / "recording.ts").read_bytes()
+    assert (recording_path.read_bytes(), viewer.output_path.read_bytes()) == (2 * recording, recording)
+    assert not any("ignoring" in process.read_log() for process in (publisher, recorder, seeders[0]))
+    seeders[0].terminate()
+    assert seeders[0].wait(timeout=60) == 0
+    assert session_log_path.read_text().startswith((release / "state" / "seeder" / "sessions.jsonl").read_text())
+    assert read_session_totals() >= (2, 4)
+
+
 @pytest.mark.parametrize("release", [path for path in RELEASES if (path / "braidcast.json").exists()], ids=get_version)
 def test_page_plays_with_its_configuration_and_token(deployment, site, long_sample_path, release):
     use_keys(deployment, release)
@@ -104,12 +155,11 @@ def test_page_plays_with_its_configuration_and_token(deployment, site, long_samp
     site.start_browser("chromium", (release / "fan.token").read_text().strip()).wait_for_events("played", timeout_s=60)
 
 
-@pytest.mark.parametrize("release", RELEASES, ids=get_version)
-@pytest.mark.parametrize("name", ["every_fault", "match", "shared_bottleneck"])
-def test_scenario_runs(tmp_path, release, name):
+@pytest.mark.parametrize("scenario_path", [path for release in RELEASES for path in sorted(release.glob("scenarios/*"))],
+                         ids=lambda path: f"{path.stem}-{get_version(path.parents[1])}")
+def test_scenario_runs(tmp_path, scenario_path):
     report_path = tmp_path / "report.json"
-    result = run_braidcast("sim", release / "scenarios" / f"{name}.toml", "--scale", 0.1, "--duration-s", 10,
-                           "--report", report_path)
+    result = run_braidcast("sim", scenario_path, "--scale", 0.1, "--duration-s", 10, "--report", report_path)
     assert result.returncode in (0, 1), result.stderr  # Its `max_` limits are for its full size.
     report = json.loads(report_path.read_text())
     assert report["viewer_segments"] > report["skipped_segments"]
