@@ -7,6 +7,7 @@ import pytest
 from processes import BRAIDCAST, REPOSITORY, allocate_address, run_braidcast
 
 RELEASES = sorted((REPOSITORY / "tests" / "fixtures" / "releases").glob("0.*"))
+SCENARIO_PATHS = [path for release in RELEASES for path in sorted(release.glob("scenarios/*.toml"))]
 
 
 def get_version(release):
@@ -155,7 +156,7 @@ def test_page_plays_with_its_configuration_and_token(deployment, site, long_samp
     site.start_browser("chromium", (release / "fan.token").read_text().strip()).wait_for_events("played", timeout_s=60)
 
 
-@pytest.mark.parametrize("scenario_path", [path for release in RELEASES for path in sorted(release.glob("scenarios/*"))],
+@pytest.mark.parametrize("scenario_path", SCENARIO_PATHS,
                          ids=lambda path: f"{path.stem}-{get_version(path.parents[1])}")
 def test_scenario_runs(tmp_path, scenario_path):
     report_path = tmp_path / "report.json"
