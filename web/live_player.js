@@ -104,7 +104,8 @@ export class LivePlayer {
   /**
    * `lastFrame` is a canvas that covers `video` while that has no picture. `handleCue` gets each SCTE-35 cue as it is played.
    * `handleStall` is called after the picture has stood for another reason than a pause, a fan's seek or a break in the media.
-   * `handleJump` is called when playback passes over media that it has, other than by a fan's seek.
+   * `handleJump` is called when playback passes over media that it has, other than by a fan's seek, and for each segment with
+   * pictures that lack their keyframe.
    * @param {HTMLVideoElement} video
    * @param {{lastFrame: HTMLCanvasElement, handleCue?: (cue: TimedCue, programTimeMs: number | null) => void,
    *   handleStall?: (duration: number) => void, handleJump?: (position: number, duration: number) => void}} options
@@ -268,7 +269,7 @@ export class LivePlayer {
     const key = `${segment.number} ${segment.program_time_ms}`;
     if (this.#recentKeys.includes(key)) return; // Its source has reconnected.
     this.#recentKeys = [...this.#recentKeys.slice(-MAX_RECENT_SEGMENT_COUNT), key];
-    if (this.#hasNewSource) Object.assign(segment, { is_break: true, video_frames_before_break: [] });
+    if (this.#hasNewSource) Object.assign(segment, { is_break: true, continues_video: false, video_frames_before_break: [] });
     this.#hasNewSource = false;
     this.#removeUnplayableVideo(segment);
     const timeline = this.#timeline;
@@ -288,6 +289,7 @@ export class LivePlayer {
       if (followsEnd && this.#video.ended) this.#destroyWriter();
     }
     this.#controlPlayback();
+    if (placement?.omittedDuration > 0) this.#handleJump(placement.videoFrames[0]?.time ?? timeline.end, placement.omittedDuration);
   }
 
   /** @param {number} start Of the audio that has just arrived. The writer has written silence in place of late audio. */

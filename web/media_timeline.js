@@ -168,7 +168,10 @@ export class MediaTimeline {
     if (isBreak && segment.start_time === null) return undefined;
     if (isBreak) this.#startPeriod(segment);
     const followsStep = !isBreak && this.#removeClockStep(segment);
+    const hasHadVideo = this.#lastVideoFrame !== null;
     const videoFrames = this.#appendVideo(segment.video_frames);
+    const omittedFrames = segment.video_frames.slice(0, segment.video_frames.length - videoFrames.length);
+    const omittedDuration = hasHadVideo ? omittedFrames.reduce((sum, frame) => sum + frame.duration, segment.omitted_video_duration) : 0;
     const tracks = segment.audio_tracks.map((track) => this.#appendAudio(track, (segment.start_time ?? -Infinity) + this.#offset));
     const byteOffset = this.#byteCount;
     this.#byteCount += segment.size;
@@ -180,7 +183,7 @@ export class MediaTimeline {
     this.#segments.push({ time, byteOffset, tracks, programTimeMs });
     for (const cue of segment.cues) this.#appendCue({ ...cue, time: cue.time === null ? time : Math.max(time, cue.time + this.#offset) });
     this.#evictMedia();
-    return { start, isBreak, followsStep, videoFrames };
+    return { start, isBreak, followsStep, videoFrames, omittedDuration };
   }
 
   /** @param {number | null} startTime */
@@ -207,12 +210,17 @@ export class MediaTimeline {
     const keyframe = frames.find((frame) => frame.is_keyframe);
     const { end } = this;
     const stepsBack = (keyframe?.time ?? startTime) + previousOffset < this.videoEnd - MAX_REORDERING;
-    if (this.#lastVideoFrame) this.#lastVideoFrame.duration += end - this.videoEnd;
-    // A keyframe that has not arrived may have a lead-in too.
-    const minDecodeTime = keyframe && !keyframe.lead_in ? 0 : MIN_LEAD_IN_TIME;
-    this.breakTime = Math.max(minDecodeTime + (keyframe ? keyframe.time - keyframe.decode_time : 0), end);
-    this.#offset = this.breakTime - (keyframe?.time ?? startTime);
-    this.#requiresKeyframe = true;
+    this.#requiresKeyframe ||= !(segment.continues_video && frames.length > 0 && end < this.videoEnd + MAX_VIDEO_PAUSE);
+    if (this.#requiresKeyframe) {
+      if (this.#lastVideoFrame) this.#lastVideoFrame.duration += end - this.videoEnd;
+      // A keyframe that has not arrived may have a lead-in too.
+      const minDecodeTime = keyframe && !keyframe.lead_in ? 0 : MIN_LEAD_IN_TIME;
+      this.breakTime = Math.max(minDecodeTime + (keyframe ? keyframe.time - keyframe.decode_time : 0), end);
+      this.#offset = this.breakTime - (keyframe?.time ?? startTime);
+    } else {
+      this.#offset = this.#lastVideoFrame.decode_time + this.#lastVideoFrame.duration - frames[0].decode_time;
+      this.breakTime = Math.min(this.videoEnd, frames[0].time + this.#offset);
+    }
     this.#needsPeriod = false;
     this.#earlyAudioFrames.clear();
     this.#endPeriod(previousOffset, this.breakTime, this.breakTime + (stepsBack ? MAX_VIDEO_PAUSE : 0));

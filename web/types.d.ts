@@ -7,11 +7,13 @@ interface Segment {
   start_time: number | null; // Its first timestamp.
   starts_with_keyframe: boolean;
   is_break: boolean;
+  continues_video: boolean; // At a break, its first picture follows the previous one, and only the timestamps have changed.
   is_end: boolean;
   video_codec: string;
   unplayable_video: string;
   video_frames_before_break: Frame[];
   video_frames: Frame[];
+  omitted_video_duration: number; // Of the pictures that lack their keyframe.
   audio_tracks: AudioTrackSegment[];
   cues: SpliceCue[];
   size: number; // Of the record, which each of its frames keeps in memory.

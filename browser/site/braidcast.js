@@ -400,7 +400,7 @@ export class BraidcastPlayer extends EventTarget {
       this.#postCommand('reportDroppedSegment', { durationMs: segment.duration_ms, reason });
       return this.#dispatchDetail('skipped', { segment: segment.number, reason, duration_ms: segment.duration_ms });
     }
-    if (this.#playedCountSinceDrop === 0) Object.assign(segment, { is_break: true, video_frames_before_break: [] });
+    if (this.#playedCountSinceDrop === 0) Object.assign(segment, { is_break: true, continues_video: false, video_frames_before_break: [] });
     this.#playedCountSinceDrop += 1;
     this.#hasPlayed = true;
     const gap = this.#gaps.takeGap(segment.number);

@@ -11,7 +11,6 @@ Audio that reaches the step before its video waits for the next segment. The scr
 
 **Open.** For the same reason, the segment's signed duration still includes the step, which shows if that segment is skipped. A playlist without dates keeps the hole.
 
-A backward step between keyframes still freezes the picture until the next one (`page_step_within_gop_omits_pictures`: 2.0 s for -3 s). It is a discontinuity, at which the demultiplexer and the timeline
-require a keyframe. A splice within a GOP has the same flag and would decode to damaged pictures, so a fix needs the publisher to tell them apart. None was tried. A `todo` test shows it.
+Backward steps are [another bug](backward-step-freezes-the-page.md).
 
 **Test.** tests/browser/media_timeline_test.js and live_player_test.js.

@@ -121,6 +121,18 @@ test('a step of the timestamps by 8 s costs no picture and no delay', () => {
   assert.ok(Math.abs(16 - video.currentTime - 3.84) < 0.1);
 });
 
+test('pictures that lack their keyframe are reported, except before the first picture', () => {
+  const makeOrphanFields = (time) => ({ video_frames: makeSegment(time).video_frames.map((frame) => ({ ...frame, is_keyframe: false })) });
+  const fields = {
+    0: { video_frames: [], omitted_video_duration: 1 },
+    5: { is_break: true, video_frames: [], omitted_video_duration: 0.96 },
+    10: { is_break: true, ...makeOrphanFields(10) },
+  };
+  const { jumpDurations, runUntil } = startPlayback({ getFields: (index) => fields[index] ?? {} });
+  runUntil(18);
+  assert.deepEqual(jumpDurations.map((duration) => duration.toFixed(2)), ['0.96', '1.00']);
+});
+
 test('the first segment of a new source repeats no media, whatever the live delay', () => {
   const { player, runUntil } = startPlayback();
   runUntil(40.5);

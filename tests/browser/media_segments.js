@@ -13,6 +13,7 @@ export function makeSegment(time, { tracks = ['mp4a.40.2'], audioLag = 0, frameS
     video_codec: 'H.264',
     size: 25 * frameSize,
     video_frames_before_break: [],
+    omitted_video_duration: 0,
     video_frames: makeFrames(25, 0.04, time, (index) => ({ format: VIDEO_FORMAT, is_keyframe: index === 0, data: { length: frameSize } })),
     audio_tracks: tracks.map((codec, id) => ({
       id, codec, language: ['eng', 'spa'][id], is_active: codec !== null, frames: makeFrames(codec ? 50 : 0, AUDIO_DURATION, time - audioLag, () => ({ format: { codec }, data: id })),

@@ -212,15 +212,38 @@ test('a pause of the encoder and a still picture with sound keep their duration'
 });
 
 function countPicturesWithBackwardStep() {
-  const segments = makeSteppedSegments(-3, 0, { is_break: true });
+  const segments = makeSteppedSegments(-3, 0, { is_break: true, continues_video: true });
   segments[4].video_frames[0].is_keyframe = false;
   return new VideoReader(makeTimeline(segments).findKeyframe(0)).readSamples(Infinity).length;
 }
 
-test('a backward step between keyframes costs at most the pictures before the next keyframe', () => {
-  assert.ok(countPicturesWithBackwardStep() >= 275);
+test('a backward step between keyframes costs no picture', () => {
+  assert.equal(countPicturesWithBackwardStep(), 300);
 });
 
-test('a backward step between keyframes costs no picture', { todo: 'a discontinuity requires a keyframe' }, () => {
-  assert.equal(countPicturesWithBackwardStep(), 300);
+test('video that continues through a discontinuity leaves no hole in either track', () => {
+  for (const step of [-0.7, -3, -30, 30]) {
+    for (const audioLag of [0, 0.5]) {
+      const segments = makeSteppedSegments(step, audioLag, { is_break: true, continues_video: true });
+      segments[4].video_frames[0].is_keyframe = false;
+      const timeline = makeTimeline(segments);
+      assertNoHoles(new VideoReader(timeline.findKeyframe(0)).readSamples(Infinity), 12);
+      assert.ok(measureSilence(timeline) < 0.05, `step ${step}, audioLag ${audioLag}`);
+    }
+  }
+});
+
+/** Returns the duration of the pictures that a step of -0.32 s displaces, less that of those reported as omitted. */
+function measureUnreportedOmission() {
+  const timeline = new MediaTimeline();
+  const reportedDuration = makeSteppedSegments(-0.32, 0, {}).reduce((sum, segment) => sum + timeline.appendSegment(segment).omittedDuration, 0);
+  return 12 - timeline.videoEnd - reportedDuration;
+}
+
+test('a backward step below 0.5 s costs at most its own duration', () => {
+  assert.ok(Math.abs(measureUnreportedOmission() - 0.16) < 0.17);
+});
+
+test('a backward step below 0.5 s omits no picture unreported', { todo: 'it is no discontinuity' }, () => {
+  assert.ok(measureUnreportedOmission() < 0.01);
 });

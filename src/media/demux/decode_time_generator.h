@@ -15,6 +15,7 @@ class DecodeTimeGenerator {
   FrameTimes complete_times(FrameTimes times, Ticks frame_duration);
   // Call at a break. It keeps the depth.
   void discard_times();
+  [[nodiscard]] bool is_generating() const { return depth_ > 0; }
 
  private:
   std::deque<Ticks> recent_times_;  // Presentation times, in decoding order.

@@ -96,6 +96,8 @@ DemuxedSegment Demuxer::read_segment(const PlayerSegment& segment) {
   const TrackSelection selection = selector_.select_tracks();
   DemuxedSegment result{.unplayable_video = selection.unplayable_video};
   read_video(segment, selection, result);
+  result.omitted_video_duration = video_.parser.take_omitted_duration();
+  next_video_.parser.take_omitted_duration();  // `video_` has pictures for that time.
   if (result.is_break) {
     for (auto& [pid, entry] : audio_) entry.parser.discard_input();
     splice_parsers_.clear();
@@ -128,12 +130,15 @@ std::vector<Frame> Demuxer::VideoTrack::read_frames(const PlayerSegment& segment
 }
 
 void Demuxer::read_video(const PlayerSegment& segment, const TrackSelection& selection, DemuxedSegment& result) {
-  const auto begin_break = [&] {
-    if (!std::exchange(result.is_break, true)) result.video_frames_before_break = video_.parser.flush_frames();
+  const auto begin_break = [&](bool may_be_step) {
+    if (!std::exchange(result.is_break, true)) {
+      result.video_frames_before_break =
+          may_be_step ? video_.parser.flush_frames_before_step() : video_.parser.flush_frames();
+    }
     video_.has_frames = false;
   };
   if (segment.follows_break()) {
-    begin_break();
+    begin_break(!segment.follows_gap);
     next_video_ = {};
   }
   // Video that pauses keeps its parser, since it may continue within its group of pictures.
@@ -151,7 +156,7 @@ void Demuxer::read_video(const PlayerSegment& segment, const TrackSelection& sel
     result.video_frames = video_.read_frames(segment);
     return;
   }
-  if (video_.has_frames || (changes_program && video_.program_number != 0)) begin_break();
+  if (video_.has_frames || (changes_program && video_.program_number != 0)) begin_break(false);
   video_ = std::exchange(next_video_, {});
 }
 

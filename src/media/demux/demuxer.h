@@ -18,11 +18,13 @@ struct AudioTrack {
 };
 
 struct DemuxedSegment {
-  bool is_break = false;  // Its timestamps are unrelated to earlier ones, and its video starts with a keyframe.
+  // Its timestamps are unrelated to earlier ones. Its video starts with a keyframe, or continues the previous pictures.
+  bool is_break = false;
   std::optional<Ticks> start_time;  // The first decoding time of its video, or else of its audio.
   std::vector<Frame> video_frames_before_break;
   std::vector<Frame> video_frames;
-  std::string_view video_codec;  // Empty if no video is selected.
+  Ticks omitted_video_duration = 0;  // Of the pictures that cannot be decoded, for lack of a keyframe.
+  std::string_view video_codec;      // Empty if no video is selected.
   std::string_view unplayable_video;
   std::vector<AudioTrack> audio_tracks;
   std::vector<SpliceCue> cues;

@@ -70,6 +70,8 @@ std::optional<Frame> SampleBuilder::build_frame(const std::vector<ByteView>& uni
   const ByteView slice =
       *std::ranges::find(units, NalRole::kFirstSlice, [this](ByteView unit) { return classify_unit(unit); });
   Frame frame{.is_keyframe = is_keyframe(units, slice)};
+  const bool is_successor = !is_hevc_ && track_frame_number(slice) && !frame.is_keyframe;
+  if (std::exchange(is_splice_suspected_, false) && !is_successor) requires_keyframe_ = true;
   if (frame.is_keyframe) requires_keyframe_ = !update_format(slice);
   if (requires_keyframe_) return std::nullopt;
 
@@ -86,6 +88,15 @@ std::optional<Frame> SampleBuilder::build_frame(const std::vector<ByteView>& uni
   frame.format = format_;
   if (!is_hevc_) add_entry_data(frame, output, slice);
   return frame;
+}
+
+bool SampleBuilder::track_frame_number(ByteView slice) {
+  const std::optional<std::uint32_t> expected_number = std::exchange(next_frame_number_, std::nullopt);
+  const std::optional<H264Sequence> sequence = parse_h264_sequence(parameter_sets_.find_sequence_set(slice));
+  if (!sequence) return false;
+  const std::uint32_t number = read_h264_slice_start(slice, *sequence).frame_number;
+  next_frame_number_ = (number + (h264nalst_get_ref(slice[0]) != 0 ? 1 : 0)) % (1U << sequence->frame_number_bit_count);
+  return number == expected_number;
 }
 
 // Looks at each message of an SEI unit (ITU-T H.264, Section 7.3.2.3.1).

@@ -22,6 +22,11 @@ class SampleBuilder {
   // Returns a frame without times, or nothing while a keyframe is required. `units` include a first slice.
   std::optional<Frame> build_frame(const std::vector<ByteView>& units);
   void require_keyframe() { requires_keyframe_ = true; }
+  // Requires a keyframe unless the next picture has the next frame_num of H.264 (ITU-T H.264, Section 7.4.3).
+  void suspect_splice() {
+    is_splice_suspected_ = true;
+    requires_keyframe_ |= !next_frame_number_;
+  }
 
  private:
   [[nodiscard]] int get_type(ByteView unit) const { return is_hevc_ ? unit[0] >> 1 & 0x3F : unit[0] & 0x1F; }
@@ -29,6 +34,8 @@ class SampleBuilder {
   [[nodiscard]] std::optional<H264Sequence> parse_h264_sequence(ByteView unit) const;
   [[nodiscard]] bool is_recovery_point(ByteView unit) const;
   [[nodiscard]] bool is_keyframe(const std::vector<ByteView>& units, ByteView slice) const;
+  // Returns whether `slice` has the frame_num that follows the previous call's.
+  bool track_frame_number(ByteView slice);
   // Returns whether the parameter sets are valid.
   bool update_format(ByteView slice);
   std::optional<Frame> accept_av1_frame(Frame frame);
@@ -37,6 +44,8 @@ class SampleBuilder {
   bool is_hevc_;
   bool is_av1_;
   bool requires_keyframe_ = true;
+  bool is_splice_suspected_ = false;
+  std::optional<std::uint32_t> next_frame_number_;
   ParameterSets parameter_sets_{is_hevc_};
   std::shared_ptr<const TrackFormat> format_;
   std::optional<H264MarkingFilter> marking_filter_;  // Since a keyframe that is not an IDR picture.

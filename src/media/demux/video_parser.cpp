@@ -22,16 +22,34 @@ std::size_t find_start_code(ByteView data, std::size_t offset) {
 
 }  // namespace
 
+void VideoParser::read_packet(TsPacket packet) {
+  if (packet.get_payload().empty()) return;
+  const std::uint8_t counter = packet.get_continuity_counter();
+  const bool is_consecutive = !ts_check_discontinuity(counter, std::exchange(continuity_counter_, counter));
+  if (std::exchange(follows_step_, false) && !(is_consecutive && packet.starts_unit())) builder_.require_keyframe();
+  buffer_.append_packet(packet);
+  has_input_ = true;
+}
+
 std::vector<Frame> VideoParser::take_frames() {
   return parse_frames(!std::exchange(has_input_, false) && buffer_.ends_pes_packet());
 }
 
 std::vector<Frame> VideoParser::flush_frames() {
+  std::vector<Frame> frames = flush_frames_before_step();
+  builder_.require_keyframe();
+  return frames;
+}
+
+std::vector<Frame> VideoParser::flush_frames_before_step() {
   std::vector<Frame> frames = parse_frames(true);
   buffer_ = {};
   first_times_ = previous_times_ = std::nullopt;
   decode_times_.discard_times();
-  builder_.require_keyframe();
+  // Generated decoding times are right only from a keyframe on.
+  if (decode_times_.is_generating()) builder_.require_keyframe();
+  builder_.suspect_splice();
+  follows_step_ = true;
   return frames;
 }
 
@@ -76,8 +94,12 @@ std::vector<Frame> VideoParser::parse_frames(bool includes_last) {
     first_times_ = is_last ? std::nullopt : take_times(units[index + 1]);
     std::optional<Frame> frame = builder_.build_frame(units[index].nal_units);
     if (!times) builder_.require_keyframe();
-    if (!frame || !times) continue;
-    const Ticks duration = subtract_timestamps(first_times_.value_or(*times).decode_time, times->decode_time);
+    const Ticks duration =
+        times && first_times_ ? subtract_timestamps(first_times_->decode_time, times->decode_time) : 0;
+    if (!frame || !times) {
+      omitted_duration_ += duration > 0 ? duration : frame_duration_;
+      continue;
+    }
     if (duration > 0) frame_duration_ = duration;
     frame->decode_time = times->decode_time;
     frame->presentation_time = times->presentation_time;

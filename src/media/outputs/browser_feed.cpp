@@ -103,18 +103,21 @@ class RecordWriter {
 Bytes BrowserFeed::make_record(const PlayerSegment& segment, TimePoint now) {
   const DemuxedSegment frames = demuxer_.read_segment(segment);
   RecordWriter writer(latest_time_);
-  Json description{{"number", segment.number},
-                   {"duration_ms", segment.duration / 1ms},
-                   {"starts_with_keyframe", segment.flags.starts_with_keyframe && !segment.flags.is_video_paused},
-                   {"is_break", frames.is_break},
-                   {"is_end", segment.flags.is_end_of_stream},
-                   {"video_codec", frames.video_codec},
-                   {"unplayable_video", frames.unplayable_video},
-                   {"video_frames_before_break", writer.write_frames(frames.video_frames_before_break)},
-                   {"video_frames", writer.write_frames(frames.video_frames)},
-                   {"start_time", writer.write_time(frames.start_time)},
-                   {"audio_tracks", Json::array()},
-                   {"cues", Json::array()}};
+  Json description{
+      {"number", segment.number},
+      {"duration_ms", segment.duration / 1ms},
+      {"starts_with_keyframe", segment.flags.starts_with_keyframe && !segment.flags.is_video_paused},
+      {"is_break", frames.is_break},
+      {"is_end", segment.flags.is_end_of_stream},
+      {"video_codec", frames.video_codec},
+      {"unplayable_video", frames.unplayable_video},
+      {"video_frames_before_break", writer.write_frames(frames.video_frames_before_break)},
+      {"video_frames", writer.write_frames(frames.video_frames)},
+      {"omitted_video_duration", convert_ticks(frames.omitted_video_duration)},
+      {"continues_video", frames.is_break && !frames.video_frames.empty() && !frames.video_frames[0].is_keyframe},
+      {"start_time", writer.write_time(frames.start_time)},
+      {"audio_tracks", Json::array()},
+      {"cues", Json::array()}};
   if (segment.deadline != kNever) {
     description["time_to_presentation_ms"] = to_milliseconds(segment.deadline - now);
     description["live_delay_ms"] = to_milliseconds(segment.deadline - segment.local_ingest_time);

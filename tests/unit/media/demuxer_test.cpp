@@ -321,6 +321,43 @@ TEST(DemuxerTest, BreakReleasesTheLastFrameAndResumesAtAKeyframe) {
   EXPECT_TRUE(result.video_frames[0].is_keyframe);
 }
 
+TEST(DemuxerTest, DiscontinuityNeedsNoKeyframeOnlyIfTheCounterAndTheFrameNumberContinue) {
+  enum class Fault : std::uint8_t { kNone, kGap, kCounterJump, kMissingPictures };
+  constexpr int kStepIndex = 10;
+  constexpr int kKeyframeIndex = 20;
+  for (const std::string_view options : {"libx264 -bf 0", "libx264 -bf 2", "libx265 -x265-params log-level=none"}) {
+    const Bytes media =
+        run_ffmpeg(fmt::format("{} -t 1 -c:v {} -g 20 -keyint_min 20 -sc_threshold 0 -f mpegts", kPicture, options));
+    for (const Fault fault : {Fault::kNone, Fault::kGap, Fault::kCounterJump, Fault::kMissingPictures}) {
+      SCOPED_TRACE(fmt::format("{}, fault {}", options, static_cast<int>(fault)));
+      const int resume_index = kStepIndex + (fault == Fault::kMissingPictures ? 4 : 0);
+      std::array<Bytes, 2> parts;
+      int frame_index = -1;
+      std::uint8_t counter = 0;
+      visit_packets(media, [&](TsPacket packet) {
+        const bool is_video = packet.get_pid() == kVideoPid;
+        if (is_video && packet.starts_unit() && ++frame_index == kStepIndex && fault == Fault::kCounterJump) ++counter;
+        if (frame_index >= kStepIndex && frame_index < resume_index) return;
+        Bytes& part = parts.at(frame_index < kStepIndex ? 0 : 1);
+        append_bytes(part, packet.get_bytes());
+        if (is_video) ts_set_cc(&part[part.size() - kTsPacketSize], counter++);
+      });
+      Demuxer demuxer({"H.264", "HEVC"});
+      demuxer.read_segment(make_segment(parts[0]));
+      PlayerSegment segment = make_segment(parts[1], {.is_discontinuity = true, .is_end_of_stream = true});
+      segment.follows_gap = fault == Fault::kGap;
+      const DemuxedSegment result = demuxer.read_segment(segment);
+      const bool continues = fault == Fault::kNone && options.starts_with("libx264");
+      EXPECT_TRUE(result.is_break);
+      EXPECT_EQ(resume_index + result.omitted_video_duration / (kTicksPerSecond / 25) + std::ssize(result.video_frames),
+                25);
+      ASSERT_FALSE(result.video_frames.empty());
+      EXPECT_EQ(result.video_frames[0].is_keyframe, !continues);
+      EXPECT_GE(std::ssize(result.video_frames), 25 - (continues ? kStepIndex : kKeyframeIndex));
+    }
+  }
+}
+
 TEST(DemuxerTest, FormatChangesWithTheSizeAndLevelButNotWithTheBitrate) {
   const auto encode_clip = [](std::string_view options) {
     return run_ffmpeg(
