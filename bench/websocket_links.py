@@ -5,6 +5,7 @@ Exits with status 1 if a limit is missed.
 """
 
 import argparse
+import ipaddress
 import json
 import math
 import os
@@ -19,12 +20,16 @@ from fanout.links import MATCH_LINKS
 from harness.environment import Row, create_parser, get_braidcast_path, run_benchmark, write_results
 from harness.link import EmulatedLink, LinkClass
 from harness.pool import STARTUP_TIME_S, Pool
-from harness.sandbox import Sandbox, format_options, sleep_until
+from harness.sandbox import BenchmarkError, Namespace, Sandbox, format_options, sleep_until
 from harness.stream import SEGMENT_SIZE
 
 SEEDER_HOST = "10.0.0.1"
 VIEWER_NETWORK = "10.1.0.0/16"
 FIRST_VIEWER_HOST = "10.1.0.1"
+# An emulator has one thread, which also runs the kernel's TCP for each packet. It saturates at about 80 viewers, and
+# then delays the packets of all its links.
+EMULATOR_PREFIX_LENGTH = 28
+MAX_EMULATOR_LOAD = 0.7
 SEEDER_COUNT = 10
 UPLOAD_CAP_MBPS = 1000
 JOIN_DELAY_S = 5  # After the stream's start.
@@ -70,14 +75,24 @@ def inject_faults(pool: Pool, start_s: float, duration_s: float) -> None:
         os.kill(seeder.popen.pid, signal.SIGCONT)
 
 
+def start_links(arguments: argparse.Namespace, sandbox: Sandbox, servers: Namespace, viewers: Namespace,
+                link_class: LinkClass, first_outage_time_s: float) -> list[EmulatedLink]:
+    """Starts an emulator for each subnet that has viewers."""
+    last_host = ipaddress.IPv4Address(FIRST_VIEWER_HOST) + arguments.viewers - 1
+    subnets = [subnet for subnet in ipaddress.IPv4Network(VIEWER_NETWORK).subnets(new_prefix=EMULATOR_PREFIX_LENGTH)
+               if subnet.network_address <= last_host]
+    return [EmulatedLink(sandbox, servers, viewers, link_class, arguments.seed * len(subnets) + index,
+                         first_outage_time_s=first_outage_time_s, viewer_subnet=str(subnet), device_index=index)
+            for index, subnet in enumerate(subnets)]
+
+
 def run_case(arguments: argparse.Namespace, executable: Path, name: str) -> Row:
     case = CASES[name]
     with Sandbox() as sandbox:
         servers, viewers = sandbox.create_namespace("servers"), sandbox.create_namespace("viewers")
         start_s = time.monotonic() + STARTUP_TIME_S
         join_s = start_s + JOIN_DELAY_S
-        link = EmulatedLink(sandbox, servers, viewers, case.link, arguments.seed, has_link_per_address=True,
-                            first_outage_time_s=join_s + MEASUREMENT_DELAY_S)
+        links = start_links(arguments, sandbox, servers, viewers, case.link, join_s + MEASUREMENT_DELAY_S)
         servers.configure_network(f"address add {SEEDER_HOST}/32 dev tun0")
         viewers.configure_network(f"route add local {VIEWER_NETWORK} dev lo")
         # Viewers' devices do not use BBR, and every network namespace may select Reno.
@@ -96,7 +111,11 @@ def run_case(arguments: argparse.Namespace, executable: Path, name: str) -> Row:
         sleep_until(end_s)
         load.wait_for_exit()
         sandbox.check_processes()
-        wire_ratio = link.get_send_rate(first_s, end_s - 1) / (arguments.viewers * SEGMENT_SIZE)
+        emulator_load = max(link.get_cpu_time_s() for link in links) / arguments.duration_s
+        if emulator_load > MAX_EMULATOR_LOAD:
+            raise BenchmarkError(f"a link emulator used {emulator_load:.0%} of a core; expected at most "
+                                 f"{MAX_EMULATOR_LOAD:.0%}, because it otherwise delays packets")
+        wire_ratio = sum(link.get_send_rate(first_s, end_s - 1) for link in links) / (arguments.viewers * SEGMENT_SIZE)
         report = json.loads(report_path.read_text())
     is_met = (report["skip_ratio"] <= case.max_skip_ratio and wire_ratio <= case.max_wire_ratio
               and not any(report["violations"].values()))
@@ -109,6 +128,7 @@ def run_case(arguments: argparse.Namespace, executable: Path, name: str) -> Row:
                                                     if int(second) >= SLOW_START_DURATION_S),
             "skipped %": round(100 * report["skip_ratio"], 2), "wire bytes per media byte": round(wire_ratio, 3),
             "startup ms": "{p50:.0f}, p99 {p99:.0f}".format(**report["startup_ms"]),
+            "emulator CPU %": round(100 * emulator_load),
             "limit": "met" if is_met else "MISSED"}
 
 

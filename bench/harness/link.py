@@ -7,8 +7,10 @@ from pathlib import Path
 
 from harness.sandbox import Namespace, Sandbox
 from harness.stream import make_tool_command
+from harness.usage import get_run_time_s
 
 DEVICE_QUEUE_LENGTH = 10_000  # So that only the emulator drops packets.
+FIRST_ROUTING_TABLE = 1000  # Above the kernel's reserved tables.
 OUTAGE_INTERVAL_S = 12.2  # Five outages in a row begin at five evenly spaced phases of a 1 s segment.
 
 
@@ -36,20 +38,35 @@ class LinkClass:
 
 
 class EmulatedLink:
-    """Routes all traffic of both namespaces through their tun0 devices."""
+    """Routes all traffic of both namespaces through their tun0 devices.
+
+    With `viewer_subnet`, it routes only the traffic of those addresses, and gives each its own link. Emulators
+    that share the namespaces need different values of `device_index`.
+    """
 
     def __init__(self, sandbox: Sandbox, servers: Namespace, viewer: Namespace, link_class: LinkClass, seed: int,
                  tap_descriptor: int | None = None, first_outage_time_s: float | None = None,
-                 trace_start_s: float | None = None, has_link_per_address: bool = False) -> None:
+                 trace_start_s: float | None = None, viewer_subnet: str | None = None, device_index: int = 0) -> None:
+        device = f"tun{device_index}"
         for namespace in (servers, viewer):
-            namespace.configure_network("tuntap add tun0 mode tun", "link set tun0 up",
-                                        f"link set tun0 txqueuelen {DEVICE_QUEUE_LENGTH}", "route add default dev tun0")
+            namespace.configure_network(f"tuntap add {device} mode tun", f"link set {device} up",
+                                        f"link set {device} txqueuelen {DEVICE_QUEUE_LENGTH}")
+        servers.configure_network(f"route add {viewer_subnet or 'default'} dev {device}")
+        if viewer_subnet:
+            table = FIRST_ROUTING_TABLE + device_index
+            viewer.configure_network(f"rule add from {viewer_subnet} table {table}",
+                                     f"route add default dev {device} table {table}")
+        else:
+            viewer.configure_network(f"route add default dev {device}")
         command = make_tool_command("link_emulator", server_namespace=servers.name, viewer_namespace=viewer.name,
-                                    seed=seed, tap_descriptor=tap_descriptor, first_outage_time_s=first_outage_time_s,
-                                    outage_interval_s=OUTAGE_INTERVAL_S, trace_start_s=trace_start_s,
-                                    link_per_address=has_link_per_address,
+                                    device=device, seed=seed, tap_descriptor=tap_descriptor,
+                                    first_outage_time_s=first_outage_time_s, outage_interval_s=OUTAGE_INTERVAL_S,
+                                    trace_start_s=trace_start_s, link_per_address=bool(viewer_subnet),
                                     **asdict(link_class))
         self._process = sandbox.start_process(servers, command, descriptors=[tap_descriptor] if tap_descriptor else [])
+
+    def get_cpu_time_s(self) -> float:
+        return get_run_time_s(self._process)
 
     def get_sent_sizes(self) -> Counter[str]:
         """Returns the IP bytes that each server address has sent toward the viewer, lost packets included."""

@@ -77,4 +77,4 @@ They were then repeated with the code of b855270b and of 853588a2, one run each.
 | `match`, 80 viewers, 50 s | 1,573 of 3,628 | 1,155 of 3,653 |
 | `match`, 80 viewers, 230 s | not run | 14,362 of 18,044 |
 
-So the first collapse did not recur, and the second is no regression. Its cause is still unknown. The one emulator of all 80 links is my suspect, but I did not measure its CPU time.
+So the first collapse did not recur, and the second is no regression. Its cause was [the one emulator of all 80 links](link-emulator-saturated.md).
