@@ -12,4 +12,8 @@ Found by an independent test (`missed_interrupted_broadcast_has_no_gap`).
 
 **Limit.** After a restart of all servers without their state, the epoch names no predecessor, and a broadcast that the viewer missed before that still has no gap.
 
-**Test.** `TwoStreamTest.GapIsUnknownAfterAMissedBroadcastWithoutAnEnd`.
+**The waiting viewer.** A viewer that had played nothing has no end to compare with, so it reported nothing, or a gap whose maximum covered only the next broadcast. Its first played commit also names the predecessor's last segment.
+That number is about the Unix time of its epoch, so it shows whether the broadcast was published during the wait, as does the epoch of an idle publisher in a Welcome. The gap then has no maximum.
+A number that is ahead of the clock dates nothing. After a takeover in the next broadcast, or after its end, no commit names the missed one, and it still has no gap.
+
+**Tests.** `TwoStreamTest.GapIsUnknownAfterAMissedBroadcastWithoutAnEnd`, `StreamBoundaryTest.WaitingViewerReportsAGapForAnUnendedBroadcastThatItHasMissedWhole` and `WaitingViewerReportsNoUnendedBroadcastThatStoppedBeforeItsWait`.

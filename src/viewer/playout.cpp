@@ -469,7 +469,8 @@ void Playout::emit_first_entry(TimePoint now) {
         LogEvent{LogEvent::Level::kWarning,
                  "the publisher's input is unverified, as plain UDP is: media that it lost may have no report"});
   }
-  reporter_.record_played(entry);
+  reporter_.record_played(
+      entry, played_count_ == 0 && start_selector_.follows_missed_broadcast(commit, entry.local_ingest_time));
   keyframe_gate_.record_played(commit.flags);
   playout_delay_ = now + settled_lead_ - entry.local_ingest_time;
   const TimePoint deadline = schedule_.compute_deadline(entry.local_ingest_time);

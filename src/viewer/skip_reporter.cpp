@@ -18,6 +18,12 @@ constexpr Duration kMaxEstimateError = 80ms;
 constexpr Duration kMaxOriginError = 2s;  // Of an ingest time that is estimated from later segments.
 constexpr std::size_t kMaxTimelineCount = 8;
 
+// The signed manifest of an end marker shows that it has no media, even if its commit never follows.
+bool is_empty_segment(const TimelineEntry& entry) {
+  return !entry.has_reused_parts && !entry.parts.empty() && entry.parts.front() &&
+         entry.parts.front()->get_manifest().media_size == 0;
+}
+
 }  // namespace
 
 void SkipReporter::resume_from_cursor(const PlaybackCursor& cursor) {
@@ -243,6 +249,7 @@ void SkipReporter::report_first_entry(Entries entries, const StreamEnd* end, Ski
   const TimelineEntry& entry = entries.front();
   if (entry.commit && !locate_entry(entry)) return report_skip({entry.segment, reason, entry.commit->duration});
   report_media_before(entry);
+  if (!entry.commit && is_empty_segment(entry)) return;
   std::optional<Duration> later_gap = measure_later_gap(entries);
   if (!later_gap && end != nullptr && end->timeline == cursor_.timeline) later_gap = end->position - cursor_.position;
   const auto next =
@@ -298,7 +305,9 @@ void SkipReporter::record_omitted(const TimelineEntry& entry) {
                            entry.segment)});
 }
 
-void SkipReporter::record_played(const TimelineEntry& entry) {
+void SkipReporter::record_played(const TimelineEntry& entry, bool follows_missed_broadcast) {
+  const bool has_missed_broadcast = follows_missed_broadcast && has_begun() && !cursor_.reference;
+  if (has_missed_broadcast) cursor_.missed_gap = GapEvent{};
   has_logged_omission_ = false;
   const Commit& commit = entry.commit.value();
   // A recorder that stopped between two streams joins the next one like any viewer.
@@ -315,7 +324,7 @@ void SkipReporter::record_played(const TimelineEntry& entry) {
   }
   const std::optional<GapEvent> gap = cursor_.record_played(add_comparison({commit, entry.local_ingest_time}));
   cursor_.reference.value().commit = commit;
-  if ((std::exchange(has_played_, true) || skipped_count_ > 0) && gap) output_.emit_event(*gap);
+  if ((std::exchange(has_played_, true) || skipped_count_ > 0 || has_missed_broadcast) && gap) output_.emit_event(*gap);
 }
 
 std::optional<TimePoint> SkipReporter::find_ingest_time(const TimelineEntry& entry) const {

@@ -68,8 +68,9 @@ class SkipReporter {
   TimePoint report_unreplaced_media(TimePoint now, const TimelineEntry& next_entry);
   // For an entry that leaves without an event. Logs the first of a series that may be new media.
   void record_omitted(const TimelineEntry& entry);
-  // Emits the skip and the gap before `entry`, if there are any.
-  void record_played(const TimelineEntry& entry);
+  // Emits the skip and the gap before `entry`, if there are any. With `follows_missed_broadcast`, the gap from an
+  // awaited origin has no maximum.
+  void record_played(const TimelineEntry& entry, bool follows_missed_broadcast);
 
   [[nodiscard]] std::uint64_t get_skipped_count() const { return skipped_count_; }
   [[nodiscard]] const PlaybackCursor& get_cursor() const { return cursor_; }

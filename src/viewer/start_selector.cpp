@@ -152,6 +152,18 @@ std::optional<StreamOrigin> StartSelector::find_missed_origin(TimePoint now) con
   return StreamOrigin{timeline, 0s, next_origin_time - history_.ended_position};
 }
 
+// As above, the number of that broadcast's last segment dates its epoch.
+bool StartSelector::follows_missed_broadcast(const Commit& commit, TimePoint ingest_time) const {
+  const SegmentNumber predecessor = commit.descriptor.previous_epoch_last_segment;
+  if (commit.history.ended_timeline != 0 || predecessor >= commit.descriptor.timeline ||
+      predecessor <= initial_commit_.descriptor.segment)
+    return false;
+  const Duration age =
+      commit.descriptor.ingest_time.time_since_epoch() - Duration{static_cast<std::int64_t>(predecessor)};
+  return (idle_epoch_ != 0 && predecessor >= idle_epoch_) ||
+         (age >= 0s && ingest_time - age + kMaxFirstCommitDelay >= welcome_time_);
+}
+
 std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, const SegmentDescriptor& newest,
                                                                  bool has_preroll) {
   const FetchState& state = fetcher_.get_state();

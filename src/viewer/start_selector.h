@@ -28,6 +28,9 @@ class StartSelector {
   [[nodiscard]] std::optional<StreamOrigin> find_awaited_origin(TimePoint now, const SegmentDescriptor& newest) const;
   // The origin of a stream that began and ended while a waiting viewer was cut off, if the next one has begun since.
   [[nodiscard]] std::optional<StreamOrigin> find_missed_origin(TimePoint now) const;
+  // Whether the epoch of `commit` names a broadcast without an end that was published while the viewer waited.
+  // `ingest_time` is that of `commit`, on the viewer's clock.
+  [[nodiscard]] bool follows_missed_broadcast(const Commit& commit, TimePoint ingest_time) const;
   // Whether the stream on `timeline` had ended before the first Welcome.
   [[nodiscard]] bool has_ended_before_start(SegmentNumber timeline) const {
     return timeline == ended_timeline_ && waiting_time_ == welcome_time_;

@@ -41,6 +41,19 @@ TEST_F(PlayoutTest, ReportsUntimedNumbersInTimeWhereverTheirGapIs) {
   EXPECT_EQ(sum_reports_until(13s), 10s);
 }
 
+TEST_F(PlayoutTest, EndMarkerWithoutACommitIsNoSkip) {
+  deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
+  const auto deliver_without_commit = [&](const Segment& segment) {
+    playout.add_descriptor(now, segment.commit.descriptor);
+    playout.add_part(now, segment.parts.front());
+  };
+  advance_time(2s);
+  deliver_without_commit(seal_segment(describe_segment(1, kOldEpoch + 1)));
+  deliver_without_commit(seal_media({}, describe_segment(2, kOldEpoch + 2)));
+  EXPECT_THAT(list_reports_until(10s), ElementsAre(kOldEpoch + 1));
+  EXPECT_EQ(sum_reports_until(10s), 1s);
+}
+
 // A publisher that knew no predecessor starts a new timeline, which only the viewer's clock relates to the old one.
 TEST_F(PlayoutTest, MeasuresTheGapToANewTimelineOnlyWithItsClock) {
   constexpr SegmentNumber kUntimedEpoch = 3 * kOldEpoch;
