@@ -30,8 +30,8 @@ A lead of an independent test, a skip of 10 s for 2 s after a live feed, its fil
 **Not fixed.** A file repeats a live stream that is at an unknown offset, which includes the slide show. A search while on standby would hide the probes' time, and was not tried. It would also need ranges that a timeout has cut,
 and a fallback for timestamps that jump backward. A scan of the whole file was removed earlier, because it stopped the stream for as long as it took to read.
 
-The first fix has a cost too: a recording that has a stopped live stream from its first byte continues that stream at its end, so a replay without `--broadcast-id` publishes nothing.
-Only the age of the last commit tells a replay from a late takeover, and a limit on that age was not tried.
+The first fix has a cost too: a recording that has a stopped live stream from its first byte continues that stream at its end, so a replay without `--broadcast-id` published nothing.
+That has [its own fix](recording-after-its-live-stream.md).
 
-**Tests.** `SuccessionTest.FileContinuesALiveFeedThatBeganWithItsFirstByte`, `FallbackFileTakesOverFromALiveFeedWithoutDelay`, `OtherFileWithTheTimestampsOfALiveFeedPlaysFromItsStart`,
-`KnownIssueFileRepeatsALiveFeedThatWasJoinedLater` and `KnownIssueCompleteRecordingOfAStoppedLiveFeedIsNotReplayed`.
+**Tests.** `SuccessionTest.FileContinuesALiveFeedThatBeganWithItsFirstByte`, `FallbackFileTakesOverFromALiveFeedWithoutDelay`, `OtherFileWithTheTimestampsOfALiveFeedPlaysFromItsStart`
+and `KnownIssueFileRepeatsALiveFeedThatWasJoinedLater`.

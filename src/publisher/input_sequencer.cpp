@@ -343,6 +343,13 @@ void InputSequencer::log_succession(const Commit& predecessor, const Succession&
   }
   output_.emit_event(LogEvent{LogEvent::Level::kInfo, fmt::format("the stream continues after segment {} {}",
                                                                   predecessor.descriptor.segment, outcome)});
+  if (!config_.file || config_.is_standby || predecessor.file_fingerprint != 0 || point.junction == Junction::kBreak)
+    return;
+  output_.emit_event(LogEvent{
+      LogEvent::Level::kWarning,
+      fmt::format("omitting the first {} of the file's {} bytes, which the unfinished live stream already has; to "
+                  "replay the whole file, give it a new --broadcast-id",
+                  point.offset, config_.file->size)});
 }
 
 // A standby offers its predecessor's open segment again too. Viewers that have heard of it skip it at its deadline.

@@ -12,6 +12,8 @@ using Evidence = FeedLock::Evidence;
 
 // Above the seeders' window at the shortest segment duration, so that a lock outlasts a return after an outage.
 constexpr std::size_t kMaxRecordCount = 512;
+// A supervisor has replaced a failed publisher within this time.
+constexpr Duration kMinReplayDelay = 30s;
 
 }  // namespace
 
@@ -50,6 +52,7 @@ void StreamTracker::add_own_commit(const Commit& commit, const Location& locatio
 
 void StreamTracker::join_stream(SegmentNumber highest_epoch, bool follows_process_start) {
   const Commit* commit = get_newest_commit();
+  if (commit != nullptr && !follows_process_start) segment_before_start_ = commit->descriptor.segment;
   // The last stream is that of a named broadcast, even if it has ended.
   const bool is_own_broadcast = commit != nullptr && config_.broadcast_id != 0 && !follows_other_broadcast();
   if (commit != nullptr && (!commit->flags.is_end_of_stream || follows_process_start || is_own_broadcast)) {
@@ -102,7 +105,7 @@ void StreamTracker::update_locks(TimePoint now) {
       LockContext context{.known_lag = get_known_lag()};
       if (run.record != nullptr) context.previous_offset = run.record->commit.offset;
       record.lock = run.record != nullptr ? run.record->lock : std::nullopt;
-      config_.file ? update_file_lock(record) : update_live_lock(now, record, context, path);
+      config_.file ? update_file_lock(now, record) : update_live_lock(now, record, context, path);
       if (!record.lock || !record.location || record.location->end_offset != record.get_end_offset())
         record.location = record.lock ? locate_record(record, run.located_record) : std::nullopt;
       if (record.location) {
@@ -190,9 +193,22 @@ void StreamTracker::update_live_lock(TimePoint now, Record& record, LockContext 
   }
 }
 
+// The recording of a stopped live stream has the same bytes as a file that continues it. It is no continuation if it
+// adds nothing, or if the live feed would long have reached its end.
+bool StreamTracker::is_replay(TimePoint now, const Record& record) const {
+  const Commit& commit = record.commit;
+  if (commit.file_fingerprint != 0 || commit.flags.is_end_of_stream || config_.broadcast_id != 0 ||
+      commit.descriptor.segment != segment_before_start_)
+    return false;
+  const double size_ratio = static_cast<double>(config_.file.value().size) / commit.get_end_offset();
+  const double remaining_duration_s = to_seconds(commit.get_end_position()) * (size_ratio - 1);
+  return size_ratio <= 1 ||
+         to_seconds(now - record.declared_time - commit.duration - kMinReplayDelay) > remaining_duration_s;
+}
+
 // The offsets of a file's run are those of the file, so one digest decides. So are those of a live stream's first run,
 // if it began with the file's first byte.
-void StreamTracker::update_file_lock(Record& record) {
+void StreamTracker::update_file_lock(TimePoint now, Record& record) {
   const Commit& commit = record.commit;
   if (other_file_runs_.contains(commit.run) ||
       (commit.file_fingerprint == 0 && !record.lock && commit.run != commit.descriptor.timeline))
@@ -200,7 +216,7 @@ void StreamTracker::update_file_lock(Record& record) {
   const std::optional<bool> is_equal = record.search.compare_range(buffer_, config_.digest_key, commit, commit.offset);
   const bool is_identified = commit.file_fingerprint == config_.file.value().fingerprint || ranges_.has_run(commit.run);
   const bool can_compare = commit.media_size > 0 && commit.get_end_offset() <= config_.file->size &&
-                           (is_equal.has_value() || !buffer_.has_ended());
+                           (is_equal.has_value() || !buffer_.has_ended()) && !is_replay(now, record);
   if (is_equal.value_or(true) && (is_identified || can_compare)) {
     record.lock = FeedLock{Evidence::kProven, {Alignment{}}};
   } else {

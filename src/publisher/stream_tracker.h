@@ -137,7 +137,9 @@ class StreamTracker {
   [[nodiscard]] std::optional<Duration> measure_lag(const Record& record, const Record* previous) const;
   void remove_refuted_alignments(Record& record) const;
   void update_live_lock(TimePoint now, Record& record, LockContext context, PathState& path);
-  void update_file_lock(Record& record);
+  // Requires a commit with media.
+  [[nodiscard]] bool is_replay(TimePoint now, const Record& record) const;
+  void update_file_lock(TimePoint now, Record& record);
   // `previous` is the last located record of the same run, or null.
   [[nodiscard]] std::optional<Location> locate_record(const Record& record, const Record* previous) const;
 
@@ -152,7 +154,8 @@ class StreamTracker {
   bool is_input_remuxed_ = false;
   std::optional<TimePoint> feed_start_time_;
   SegmentNumber first_concurrent_segment_ = UINT64_MAX;
-  std::optional<Commit> seen_commit_;  // The newest at the last update.
+  SegmentNumber segment_before_start_ = 0;  // The newest commit that may precede the start of the process.
+  std::optional<Commit> seen_commit_;       // The newest at the last update.
   SegmentNumber missed_timeline_ = 0;
   TimePoint missed_end_time_ = kDistantPast;  // When it learned that `missed_timeline_` has ended.
 };

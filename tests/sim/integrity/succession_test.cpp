@@ -206,11 +206,50 @@ TEST(SuccessionTest, KnownIssueFileRepeatsALiveFeedThatWasJoinedLater) {
 }
 
 // The file has exactly the 9 s that the live publisher has committed.
-TEST(SuccessionTest, KnownIssueCompleteRecordingOfAStoppedLiveFeedIsNotReplayed) {
-  const SuccessionResult result =
-      simulate_succession({{{.kill_time = 9500ms}, {.kind = kFile, .start_time = 20s, .input_duration = 9s}}, 40s});
-  EXPECT_EQ(sum_played_duration(result, 0), 9s) << result.log;
-  GTEST_SKIP() << "expected failure: none of the file is published";
+TEST(SuccessionTest, CompleteRecordingOfAStoppedLiveFeedIsReplayed) {
+  for (const Duration start_time : {10s, 20s, 60s}) {
+    for (const bool is_standby : {false, true}) {
+      const SuccessionResult result = simulate_succession(
+          {{{.kill_time = 9500ms},
+            {.kind = kFile, .start_time = start_time, .input_duration = 9s, .is_standby = is_standby}},
+           start_time + 20s});
+      EXPECT_EQ(sum_played_duration(result, 0), 9s + 9s) << result.log;
+      expect_clean_end(result, 1);
+    }
+  }
+}
+
+TEST(SuccessionTest, RecordingIsReplayedBesideAnIdleLivePublisherAndContinuedByItsStandby) {
+  const PublisherPlan file{.kind = kFile, .start_time = 20s, .input_duration = 9s};
+  SuccessionPlan plan{{{.input_duration = 9s}, file, file}, 40s};
+  plan.publishers[1].kill_time = 25500ms;
+  plan.publishers[2].is_standby = true;
+  const SuccessionResult result = simulate_succession(plan);
+  EXPECT_EQ(sum_played_duration(result, 0), 9s + 9s) << result.log;
+  expect_clean_end(result, 1);
+}
+
+// The file has 3 s more than the live publisher has committed.
+TEST(SuccessionTest, LongerRecordingContinuesALiveFeedWithAWarningOnlySoonAfterItsEnd) {
+  const SuccessionResult continuation = simulate_file_after_live_feed(-4s, 12s);
+  EXPECT_EQ(sum_played_duration(continuation, 0), 12s) << continuation.log;
+  EXPECT_THAT(continuation.log, HasSubstr("to replay the whole file"));
+  for (const auto& [start_time, played_duration] : {std::pair(40s, 12s), {45s, 9s + 12s}}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kill_time = 9500ms}, {.kind = kFile, .start_time = start_time}}, 65s});
+    EXPECT_EQ(sum_played_duration(result, 0), played_duration) << result.log;
+  }
+}
+
+TEST(SuccessionTest, FileThatAddsNothingOnlyEndsALiveStreamThatItHasFollowedOrThatItNames) {
+  for (const auto& [start_time, broadcast_id] : {std::pair<Duration, BroadcastId>(2s, 0), {20s, 1}}) {
+    const SuccessionResult result = simulate_succession(
+        {{{.kill_time = 9500ms, .broadcast_id = broadcast_id},
+          {.kind = kFile, .start_time = start_time, .input_duration = 9s, .broadcast_id = broadcast_id}},
+         40s});
+    expect_all_frames(result, 9s);
+    expect_clean_end(result, 1);
+  }
 }
 
 // The live stream has the feed from 3 to 20 s, and no end. The file ends with it or earlier.
