@@ -18,6 +18,9 @@ Found by an independent test (`new_key_with_earlier_clock_stops_viewers`).
 
 **Cost.** The number is not signed, so a seeder can raise a publisher's next epoch, up to 2^52. It cannot end one. A publisher of 0.4.0 ignores the extension.
 
-**Limit.** The number of a stream without an end is not saved, so a restart of all seeders between the two keys still stops running viewers.
+**After a restart.** The number of a stream without an end was not saved, so a restart of all seeders between the two keys still stopped running viewers. Seeders now save one commit for each epoch of a named stream, and another every 90,000 segments.
+A new epoch leaves 180,000 numbers to its predecessor, so that suffices. The commits have their own file, because a seeder of 0.4.0 takes each line of `final-commits` for an end.
 
-**Tests.** `StreamBoundaryTest.ViewerContinuesWithANewKeyAndAnEarlierClock` and `NamedStreamBoundaryTest.SavedEndKeepsTheNumbersOfANewKeyAscending`.
+**Limit.** Seeders that have all lost their state know nothing. Only viewers do, and their word would let any token raise the numbers to 2^52.
+
+**Tests.** `StreamBoundaryTest.ViewerContinuesWithANewKeyAndAnEarlierClock`, `NamedStreamBoundaryTest.SavedEndKeepsTheNumbersOfANewKeyAscending` and `RestartKeepsTheNumbersOfAnUnendedStreamForAnotherKey`.

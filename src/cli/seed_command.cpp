@@ -121,6 +121,10 @@ int run_seed_command(const SeedOptions& options, bool has_config_file) {
                                config.key.publisher_public_key, "final-commits");
   config.final_commit_storage = {final_commit_file.load_commits(/*includes_other_streams=*/true),
                                  std::bind_front(&CommitFile::save_commits, &final_commit_file)};
+  CommitFile epoch_commit_file(select_state_directory(options.state_directory, options.server.key_path),
+                               config.key.publisher_public_key, "epoch-commits");
+  config.epoch_commit_storage = {epoch_commit_file.load_commits(/*includes_other_streams=*/true),
+                                 std::bind_front(&CommitFile::save_commits, &epoch_commit_file)};
   if (options.zero_copy_mode != "off") {
     role.host.socket.zero_copy_mode = options.zero_copy_mode == "on" ? ZeroCopyMode::kOn : ZeroCopyMode::kAuto;
   }

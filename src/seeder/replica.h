@@ -103,6 +103,7 @@ class Replica : private FetchObserver {
   [[nodiscard]] ReplicaStatistics get_statistics(TimePoint now) const;
   [[nodiscard]] StreamReport::State get_state(TimePoint now) const;
   [[nodiscard]] bool has_commit() const { return position_.newest_commit.has_value(); }
+  [[nodiscard]] const std::optional<Commit>& get_newest_commit() const { return position_.newest_commit; }
   [[nodiscard]] DataSize compute_size() const { return store_.get_window().compute_size(); }
   [[nodiscard]] const std::shared_ptr<const std::vector<MemberRecord>>& get_members() const {
     return members_.get_members();

@@ -7,6 +7,7 @@
 #include "protocol/node.h"
 #include "seeder/catalog_exchange.h"
 #include "seeder/replica_set.h"
+#include "seeder/saved_numbers.h"
 #include "seeder/viewer_counter.h"
 #include "serve/revocation_exchange.h"
 #include "serve/server.h"
@@ -24,6 +25,7 @@ struct SeederConfig {
   SignatureCache* signature_cache = nullptr;
   RevocationStorage* revocation_storage = nullptr;
   FinalCommitStorage final_commit_storage;  // Of all streams. Its commits need not be verified.
+  FinalCommitStorage epoch_commit_storage;  // See SavedNumbers.
   SiteId site = kDefaultSite;
   PoolTag pool_tag = 0;         // For a driver that knows the host names. With 0, it derives from the endpoints.
   std::vector<Endpoint> peers;  // From which it learns of the named streams. It may be among them.
@@ -138,6 +140,7 @@ class Seeder : public Node {
   // A copy of the saved ones, for the servers of all threads.
   std::shared_ptr<const std::vector<Commit>> final_commits_ =
       std::make_shared<std::vector<Commit>>(config_.final_commit_storage.saved_commits);
+  SavedNumbers saved_numbers_{config_.epoch_commit_storage};
   ReplicaSet replicas_;
   std::vector<std::pair<StreamNumber, SegmentNumber>> removed_replicas_;  // With their highest numbers, oldest first.
   CatalogExchange catalog_exchange_;

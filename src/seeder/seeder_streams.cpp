@@ -60,7 +60,7 @@ FinalCommitStorage Seeder::make_final_commit_storage(const SeederKey& key) {
 // The default stream has one key, so its viewers can always prove their epoch.
 SegmentNumber Seeder::find_earlier_segment(StreamNumber stream) const {
   if (stream == kDefaultStream) return 0;
-  SegmentNumber segment = 0;
+  SegmentNumber segment = saved_numbers_.find_segment(stream);
   for (const auto& [number, highest_segment] : removed_replicas_) {
     if (number == stream) segment = std::max(segment, highest_segment);
   }
@@ -136,6 +136,7 @@ void Seeder::update_catalog(TimePoint now) {
   Catalog& catalog = catalog_exchange_.get_catalog();
   for (const auto& replica : replicas_.get_replicas()) {
     if (replica->get_stream() == kDefaultStream) continue;
+    if (const std::optional<Commit>& commit = replica->get_newest_commit()) saved_numbers_.add_commit(*commit);
     // A running stream therefore outlasts all of its publisher's bootstrap seeders.
     for (const Endpoint& publisher : replica->get_publisher_client().list_responsive_publishers(now))
       catalog.renew_lease(now, replica->get_stream(), publisher);

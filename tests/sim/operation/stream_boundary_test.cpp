@@ -18,13 +18,17 @@ class StreamBoundaryTest : public testing::TestWithParam<std::string>, protected
  protected:
   StreamBoundaryTest() { start_seeders(); }
 
+  static FinalCommitStorage make_storage(std::vector<Commit>& saved_commits) {
+    return {saved_commits, [&saved_commits](std::span<const Commit> commits) {
+              saved_commits.assign(commits.begin(), commits.end());
+            }};
+  }
   void start_seeders() {
     for (int port = 1; port <= kSeederCount; ++port) {
       SeederConfig config{.peers = make_endpoints({1, 2})};
       if (GetParam().empty()) config.publishers = {make_endpoint(kPublisherPort)};
-      config.final_commit_storage = {final_commits_[port], [this, port](std::span<const Commit> commits) {
-                                       final_commits_[port].assign(commits.begin(), commits.end());
-                                     }};
+      config.final_commit_storage = make_storage(final_commits_[port]);
+      config.epoch_commit_storage = make_storage(epoch_commits_[port]);
       start_seeder(port, config);
     }
   }
@@ -86,6 +90,7 @@ class StreamBoundaryTest : public testing::TestWithParam<std::string>, protected
   }
 
   std::map<int, std::vector<Commit>> final_commits_;  // By port.
+  std::map<int, std::vector<Commit>> epoch_commits_;
 };
 
 TEST_P(StreamBoundaryTest, ShortOutageAtTheStartCostsAWaitingViewerNothing) {
@@ -143,20 +148,48 @@ TEST_P(StreamBoundaryTest, WaitingViewerReportsAMissedStreamAfterTheNextHasBegun
   }
 }
 
-// No commit names a stream that has no end.
-TEST_P(StreamBoundaryTest, KnownIssueWaitingViewerMissesAnUnendedBroadcastUnreported) {
-  watch_stream(kViewerPort);
-  advance_time(6500ms);
-  set_links(kViewerPort, true);
-  publish_stream('a', 1, {}, 1);
-  advance_time(8s);
-  publish_stream('b', 1, {}, 2);
-  advance_time(3s);
-  set_links(kViewerPort, false);
-  advance_time(10s);
-  const Observations& viewer = get_observations(kViewerPort);
-  EXPECT_THAT(viewer.played_labels, testing::MatchesRegex("b{5,}"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(viewer.skipped_duration, 7s), "skipped_duration");
+// No commit names a stream that has no end, so its length is unknown.
+TEST_P(StreamBoundaryTest, WaitingViewerReportsAGapForAnUnendedBroadcastThatItHasMissedWhole) {
+  int port = kViewerPort;
+  for (const Duration return_delay : {3s, 7s, 40s}) {
+    SCOPED_TRACE(return_delay / 1s);
+    watch_stream(++port);
+    advance_time(6500ms);
+    set_links(port, true);
+    publish_stream('a', 1, {}, 2 * port);
+    advance_time(8s);
+    publish_stream('b', 1, {}, 2 * port + 1);
+    advance_time(return_delay);
+    set_links(port, false);
+    advance_time(10s);
+    const Observations& viewer = get_observations(port);
+    EXPECT_THAT(viewer.played_labels, testing::MatchesRegex("b{4,}"));
+    ASSERT_EQ(viewer.gaps.size(), 1U);
+    EXPECT_EQ(viewer.gaps[0].max_duration, std::nullopt);
+    end_input(kPublisherPort);
+    advance_time(7s);
+  }
+}
+
+TEST_P(StreamBoundaryTest, WaitingViewerReportsNoUnendedBroadcastThatStoppedBeforeItsWait) {
+  int port = kViewerPort;
+  for (const Duration clock_error : {0h, 1h}) {
+    for (const bool restarts_seeders : {false, true}) {
+      ++port;
+      publish_stream('a', 1, clock_error, 2 * port);
+      advance_time(5500ms);
+      kill_node(kPublisherPort);
+      advance_time(6s);
+      if (restarts_seeders) start_seeders();
+      watch_stream(port);
+      advance_time(2s);
+      publish_stream('b', 1, {}, 2 * port + 1);
+      advance_time(12s);
+      EXPECT_THAT(get_observations(port).played_labels, testing::MatchesRegex("b{4,}"));
+      EXPECT_THAT(get_observations(port).gaps, testing::IsEmpty());
+      kill_node(port);
+    }
+  }
 }
 
 TEST_P(StreamBoundaryTest, WaitingViewerReportsNoStreamThatEndedBeforeItsWait) {
@@ -263,7 +296,7 @@ TEST_P(NamedStreamBoundaryTest, SavedEndKeepsTheNumbersOfANewKeyAscending) {
   EXPECT_GT(final_commits_[1].at(0).descriptor.epoch, last_segment);
 }
 
-TEST_P(NamedStreamBoundaryTest, KnownIssueRestartForgetsTheNumbersOfAnUnendedStreamWithAnotherKey) {
+TEST_P(NamedStreamBoundaryTest, RestartKeepsTheNumbersOfAnUnendedStreamForAnotherKey) {
   watch_stream(kViewerPort);
   publish_stream('a', 1, 1h);
   advance_time(8s);
@@ -271,9 +304,7 @@ TEST_P(NamedStreamBoundaryTest, KnownIssueRestartForgetsTheNumbersOfAnUnendedStr
   start_seeders();
   publish_stream('b', 2);
   advance_time(15s);
-  ASSERT_THAT(get_observations(kViewerPort).played_labels, testing::StartsWith("a"));
-  if (!get_observations(kViewerPort).played_labels.ends_with('b'))
-    GTEST_SKIP() << "expected failure: the running viewer ignores the lower numbers";
+  EXPECT_THAT(get_observations(kViewerPort).played_labels, testing::MatchesRegex("a+b{7,}"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Streams, StreamBoundaryTest, testing::Values("", "league/a"),

@@ -140,6 +140,7 @@ void NodeNetwork::Host::emit_event(Event event) {
     observations.congestion_count += skipped->reason == SkipReason::kCongestion ? 1 : 0;
     observations.skipped_duration += skipped->duration;
   }
+  if (const auto* gap = std::get_if<GapEvent>(&event)) observations.gaps.push_back(*gap);
   observations.published_count += std::holds_alternative<PublishedEvent>(event) ? 1 : 0;
 }
 

@@ -21,6 +21,7 @@ class NodeNetwork {
     int skipped_count = 0;
     int congestion_count = 0;  // Of those skips.
     Duration skipped_duration{};
+    std::vector<GapEvent> gaps;
     int published_count = 0;
     int sent_message_count = 0;  // A burst counts once.
     int received_message_count = 0;
