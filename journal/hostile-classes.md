@@ -28,3 +28,25 @@ The first five classes have had attempts ([few rounds](bugs/recovery-with-few-ro
 drain has one or two live holders after 2 s. In seed 2, two of the three remaining seeders store it 2.4 s late, after two later segments,
 although 15 draining seeders held it. A seeder leaves a draining peer at once. Keeping such peers and adding five others gave 3 violations in six seeds
 against 4, and adding any number 2. Not kept.
+
+## Seeds 9920001 to 9920400
+
+With 86f5a186, 26 scenarios break a promise, against a target of about 10. These classes are model-labelled too, from each scenario's parameters and its first forbidden skip. Only the last two rows and 9920264 were traced further.
+
+| class | scenarios | seeds, after 9920 |
+| --- | --- | --- |
+| An outage of the publisher or of the quorum ends 190 to 1,500 ms before the deadline | 8 | 002, 096, 157, 162, 236, 272, 368, 393 |
+| A lossy link with 1.4 to 1.9 times the stream's rate | 6 | 016, 024, 089, 145, 309, 390 |
+| Most seeders fail or corrupt packets, or the demand exceeds the caps at another moment of the run | 5 | 221, 247, 264, 297, 376 |
+| Most seeders' caps are under 1.2 times the stream's rate | 4 | 040, 080, 306, 347 |
+| Only a wrong sum of skips | 2 | 151, 354 |
+| A join just after a takeover, at a live delay of 10 s | 1 | 207 |
+
+**The largest class got no further attempt.** Five of its eight have at most 450 ms left. The bound of [a late publisher](bugs/late-publisher.md#a-last-round-with-too-few-copies) applies there: no repair round fits, and blind copies need ten times the pool's size.
+The checker counts them because it assumes that publication takes no time. Fixing that class whole would still leave 18.
+
+**In 9920264**, seven of ten seeders corrupt a sixth of their packets for 8.5 s. One viewer replaced a sender about twice a second, had one left at the end, and skipped six segments with the reason `congestion` on a link of 79 Mbit/s. Why its rate stayed low is not traced.
+
+**The join is new.** A viewer starts at most as far back as the first segment of the newest epoch, because no record says where the previous epoch began. With a live delay of 10 s, one that joins 0.3 s after a takeover plays 9 s later.
+The checker counts the segments from 5 s after the join on. At the default delay, the wait is under those 5 s. Starting at `previous_epoch_last_segment` and earlier would need that epoch's clock and start, and was not attempted.
+`KnownIssueTest.JoinAfterATakeoverWaitsForMostOfALongLiveDelay` shows it.

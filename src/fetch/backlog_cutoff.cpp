@@ -60,7 +60,14 @@ Duration compute_extra_delay(const Download& download) {
 Duration compute_lag(TimePoint now, const FetchState& state) {
   const Duration duration = state.subscription.profile.get_segment_duration();
   Duration total_lag{};
+  TimePoint earlier_epoch_time = kDistantPast;
   for (const Download& download : state.subscription.downloads) {
+    // A successor publishes media again that the viewer has played, or fetches under its earlier number.
+    if (download.get_segment() < state.subscription.newest_epoch) {
+      earlier_epoch_time = std::max(earlier_epoch_time, download.ingest_time);
+    } else if (download.ingest_time - duration / 2 < earlier_epoch_time) {
+      continue;
+    }
     if (download.has_all_parts()) continue;
     const Duration lag = std::min(now - download.ingest_time, duration) -
                          scale_duration(duration, compute_stored_fraction(state, download));

@@ -1,13 +1,10 @@
-#include <gtest/gtest-spi.h>
-
 #include "sim/support/simulation_fixture.h"
 
 namespace braidcast {
 namespace {
 
-// Expected failure: the end of a split follows a stall of the pool, so some viewers date their backlog too late and
-// drop segments that `recovery` covers. See journal/bugs/backlog-cutoff-after-a-split.md.
-TEST(KnownIssueTest, BacklogAtTheEndOfASplitBreaksRecovery) {
+// The end of a split follows a stall of the pool, and its third epoch publishes two segments again.
+Report simulate_end_of_split(int seed) {
   Scenario scenario = parse_scenario(R"(duration_s = 30
       stream = {size_variation = 0.2}
       faults = [{action = "split", target = "east", at_s = 17.75, duration_s = 2.81},
@@ -27,13 +24,24 @@ TEST(KnownIssueTest, BacklogAtTheEndOfASplitBreaksRecovery) {
       standby_site = "west"
       input_queue_s = 8
       cpu_cores = 1)");
-  std::int64_t violation_count = 0;
-  for (scenario.seed = 8830058; scenario.seed < 8830058 + 16 && violation_count == 0; ++scenario.seed) {
-    const Report report = run_simulation(World(scenario));
-    EXPECT_LT(report.total.skipped_segments, 57);
-    violation_count = report.violations.counts.at(static_cast<std::size_t>(Promise::kRecovery));
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
+  scenario.seed = seed;
+  return run_simulation(World(scenario));
+}
+
+// With those segments in their lag, the viewers skip 24. See journal/bugs/backlog-cutoff-after-a-split.md.
+TEST(BacklogCutoffTest, SegmentsThatASuccessorPublishesAgainAreNoBacklog) {
+  std::int64_t skipped_count = 0;
+  for (int seed = 8830058; seed < 8830062; ++seed) skipped_count += simulate_end_of_split(seed).total.skipped_segments;
+  EXPECT_LE(skipped_count, 8);
+}
+
+// Expected failure, but not a strict one, because only a few seeds show it: a viewer that lacks a connection to a new
+// sender expects the backlog of a restart, and drops a segment that `recovery` covers.
+TEST(KnownIssueTest, BacklogAtTheEndOfASplitBreaksRecovery) {
+  const Report report = simulate_end_of_split(8830058);
+  EXPECT_LE(report.total.skipped_segments, 8);
+  if (report.violations.counts.at(static_cast<std::size_t>(Promise::kRecovery)) > 0)
+    GTEST_SKIP() << "expected failure: recovery is violated";
 }
 
 }  // namespace

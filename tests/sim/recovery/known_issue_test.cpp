@@ -154,6 +154,19 @@ TEST(KnownIssueTest, SlightlyDishonestSeederKeepsOverATenthOfItsTraffic) {
   }
 }
 
+// Expected failure: a new viewer starts in the newest epoch, whose first segment is due almost a live delay later.
+TEST(KnownIssueTest, JoinAfterATakeoverWaitsForMostOfALongLiveDelay) {
+  const Report report = simulate_seed(1, R"(duration_s = 24
+      stream = {bitrate_kbps = 300, live_delay_ms = 10000}
+      publisher = {standby = true}
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 20}]
+      viewers = [{name = "home", count = 1, join_s = [14, 14], rtt_ms = 40}]
+      faults = [{at_s = 12.5, action = "kill", target = "publisher"}])")
+                            .report;
+  EXPECT_LE(report.total.skipped_segments, 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.total.skipped_segments, 0), "skipped_segments");
+}
+
 // Expected failure, but not a strict one, because only some seeds show it: the backlog of a takeover costs a distant
 // viewer a segment.
 TEST(KnownIssueTest, TakeoverCanCostASegment) {
