@@ -37,6 +37,7 @@ void OriginBackfill::update_viewer(RoleProcess& process, CdnOrigin& origin, cons
   };
   viewer_ =
       std::make_unique<HostedNode<Viewer>>(process.get_loop(), process.make_host_config(handle_event), backfill_config);
+  viewer_->get_node().adopt_played_epochs(first_viewer);
 }
 
 }  // namespace braidcast

@@ -197,13 +197,28 @@ void Playout::start_timeline(TimePoint now) {
   if (first_segment > announced_end_.last_segment && announced_end_.last_segment == newest.segment &&
       start_selector_.find_awaited_origin(now, newest))
     first_segment = announced_end_.last_segment;
-  if (!first_segment) return;
+  if (!first_segment || start_in_previous_epoch(now)) return;
   if (const auto origin = reporter_.is_resuming() ? std::nullopt : start_selector_.find_missed_origin(now)) {
     reporter_.begin_at_origin(*origin);
     return timeline_.start_timeline(now, std::min(*first_segment, newest.timeline - 1));
   }
   timeline_.start_timeline(now, *first_segment);
   if (has_preroll && !reporter_.is_resuming()) preroll_.start_preroll(now);
+}
+
+bool Playout::start_in_previous_epoch(TimePoint now) {
+  const SegmentDescriptor& newest = timeline_.get_newest();
+  const auto next = adopted_clock_offsets_.upper_bound(newest.previous_epoch_last_segment);
+  if (next == adopted_clock_offsets_.begin()) return false;
+  const auto [epoch, clock_offset] = *std::prev(next);
+  const std::optional<Duration> offset = fetcher_.get_clock_offset(now, newest.epoch);
+  if (!offset || epoch < newest.timeline || newest.previous_epoch_last_segment - epoch >= kMaxEpochGap) return false;
+  const TimePoint deadline = schedule_.compute_deadline(TimePoint{newest.ingest_time.time_since_epoch() - *offset});
+  const std::int64_t segment_count =
+      (deadline - now) / newest.target_duration - static_cast<std::int64_t>(newest.segment - newest.epoch);
+  if (segment_count <= 0) return false;
+  timeline_.start_in_previous_epoch(now, epoch, clock_offset, segment_count);
+  return true;
 }
 
 // The playout never reaches an end whose deadline preceded its start. All deadlines pass within a live delay.
@@ -477,6 +492,8 @@ void Playout::emit_first_entry(TimePoint now) {
   start_lead_.record_release(now, deadline);
   output_.emit_event(PlayedEvent{{commit, entry.parts}, follows_gap, deadline, false, entry.local_ingest_time});
   ++played_count_;
+  played_clock_offsets_[entry.epoch] = entry.clock_offset.value();
+  if (played_clock_offsets_.size() > 2) played_clock_offsets_.erase(played_clock_offsets_.begin());
   played_segment_ = entry.segment;
   has_unreported_play_ = true;
 }

@@ -29,6 +29,8 @@ class Playout {
 
   // For a recorder, before any other call. It plays nothing that precedes `cursor`, and reports what follows it.
   void resume_from_cursor(const PlaybackCursor& cursor);
+  // Before any other call. It may then start before the newest epoch, with the clock that `other` had for the previous.
+  void adopt_played_epochs(const Playout& other) { adopted_clock_offsets_ = other.played_clock_offsets_; }
   // For a switch, before any other call. It plays the first keyframe as soon as it has it; see StartLead.
   void allow_start_lead() { start_lead_ = StartLead(schedule_.get_live_delay()); }
   // At a join. It has no effect on a viewer that has switched, resumes a recording or has no paced player.
@@ -82,6 +84,8 @@ class Playout {
   void record_completion(TimePoint now, SegmentNumber segment);
   void update_live_delay(TimePoint now);
   void start_timeline(TimePoint now);
+  // Returns false unless it has adopted the previous epoch's clock, and can still play some of that epoch.
+  bool start_in_previous_epoch(TimePoint now);
   void report_rest_of_recorded_stream(TimePoint now);
   void begin_awaited_stream(TimePoint now);
   void update_downloads(TimePoint now);
@@ -140,6 +144,8 @@ class Playout {
   std::vector<SegmentNumber> backlog_segments_;  // From schedule_backlog. They need not have entries.
   StreamEnd announced_end_;                      // Of the newest commit that ends a stream.
   TimePoint announced_end_time_ = kNever;
+  std::map<SegmentNumber, Duration> played_clock_offsets_;  // Of the last two played epochs.
+  std::map<SegmentNumber, Duration> adopted_clock_offsets_;
   KeyframeGate keyframe_gate_;
   Preroll preroll_;
   StartLead start_lead_;

@@ -10,8 +10,6 @@ namespace {
 
 // Four times the seeders' window. After a longer separation, the reports of its entries cover the earlier ones too.
 constexpr Duration kMaxAddedDuration = 128s;
-// Epochs are further apart than this, so a larger gap in numbers holds another epoch, whose segments are unknown.
-constexpr SegmentNumber kMaxEpochGap = 100'000;
 // A successor publishes up to two segments again. Earlier media under a higher number is from a split network.
 constexpr Duration kMaxRepeatedDuration = 4s;
 
@@ -78,6 +76,16 @@ void PlayoutTimeline::start_timeline(TimePoint now, SegmentNumber first_segment)
   add_descriptor(now, newest_);
   for (const Commit& commit : fetcher_.get_recent_commits()) add_commit(now, commit);
   while (!ends_.empty() && get_next_end()->last_segment < first_segment) remove_next_end();
+}
+
+void PlayoutTimeline::start_in_previous_epoch(TimePoint now, SegmentNumber epoch, Duration clock_offset,
+                                              SegmentNumber segment_count) {
+  const SegmentNumber last_segment = newest_.previous_epoch_last_segment;
+  start_timeline(now, last_segment - std::min(segment_count - 1, last_segment - epoch));
+  add_entries(now, epoch, last_segment);
+  for (TimelineEntry& entry : entries_) {
+    if (entry.epoch == epoch) entry.clock_offset = clock_offset;
+  }
 }
 
 // The streams between `previous` and the one that `next` names as ended count as one.

@@ -7,6 +7,9 @@
 
 namespace braidcast {
 
+// Epochs are further apart than this, so a larger gap in numbers holds another epoch, whose segments are unknown.
+inline constexpr SegmentNumber kMaxEpochGap = 100'000;
+
 // The packets that a viewer had received of a part when its segment was replaced.
 struct IncompletePart {
   PartAssembler packets;
@@ -57,6 +60,8 @@ class PlayoutTimeline {
   // For an entry that is played or reported. Lower numbers are ignored from then on.
   void remove_first_entry(TimePoint now);
 
+  // Starts with the last `segment_count` segments of `epoch`, which precedes the newest one. No sender has its clock.
+  void start_in_previous_epoch(TimePoint now, SegmentNumber epoch, Duration clock_offset, SegmentNumber segment_count);
   // Ends with the segment after get_newest(), which may not exist yet.
   [[nodiscard]] std::span<TimelineEntry> get_entries() { return entries_; }
   [[nodiscard]] TimelineEntry* find_entry(SegmentNumber segment);

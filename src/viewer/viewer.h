@@ -136,6 +136,8 @@ class Viewer : public Node, private FetchObserver {
   [[nodiscard]] std::string format_address(const Endpoint& endpoint) const;
   // For a recorder, before any other call. It plays nothing that precedes `cursor`, and reports what follows it.
   void resume_from_cursor(const PlaybackCursor& cursor) { playout_->resume_from_cursor(cursor); }
+  // Before any other call. With a long live delay, it can then start before the last takeover that `other` has played.
+  void adopt_played_epochs(const Viewer& other) { playout_->adopt_played_epochs(*other.playout_); }
   // Includes the event that is being emitted.
   [[nodiscard]] const PlaybackCursor& get_cursor() const { return playout_->get_cursor(); }
   // See Playout.

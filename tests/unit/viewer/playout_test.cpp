@@ -41,6 +41,22 @@ TEST_F(PlayoutTest, ReportsUntimedNumbersInTimeWhereverTheirGapIs) {
   EXPECT_EQ(sum_reports_until(13s), 10s);
 }
 
+TEST_F(PlayoutTest, BackfillStartsBeforeTheLastTakeoverWithTheClockOfAnotherPlayout) {
+  deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
+  advance_time(12s);
+  ASSERT_EQ(playout.get_played_count(), 1U);
+  const Commit newest = seal_segment(describe_segment(10, kNewEpoch + 2, kOldEpoch + 7)).commit;
+  for (const bool adopts_epochs : {false, true}) {
+    Playout backfill(9s, derive_content_secret(sample::kPublisherKey), fetcher, output);
+    if (adopts_epochs) backfill.adopt_played_epochs(playout);
+    backfill.add_welcome(now, {.newest_commit = newest});
+    backfill.add_commit(now, newest);
+    backfill.process_timeouts(now);
+    EXPECT_EQ(fetcher.has_segment(kOldEpoch + 4), adopts_epochs);
+    EXPECT_FALSE(fetcher.has_segment(kOldEpoch + 2));
+  }
+}
+
 TEST_F(PlayoutTest, EndMarkerWithoutACommitIsNoSkip) {
   deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
   const auto deliver_without_commit = [&](const Segment& segment) {
