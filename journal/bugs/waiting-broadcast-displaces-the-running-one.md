@@ -17,7 +17,11 @@ of input are still arriving. The sample is therefore 3 to 6 s old. A timeout aft
 **Cost.** If half of the seeders fail for good together with an unended broadcast, the next publisher waits until it is restarted.
 
 **A regression of the first fix.** I had also made a new process wait 1.5 s from its first contact, and called that a small cost. A tester showed that it cost the first segment of every match that follows a network input, which has no end. Only a publisher
-that has seen the other broadcast running now waits (`BroadcastThatStoppedLongAgoDoesNotDelayTheNext`). One that starts during a restart of the pool can therefore still displace it.
+that has seen the other broadcast running now waits (`BroadcastThatStoppedLongAgoDoesNotDelayTheNext`).
+
+**A regression of the second fix.** A process that started during a dropout of 1 s took that for a long silence, and displaced the match (`core4_waiting_broadcast_start_displaces_match`, 6 of 8 streams). Both fixes had ignored the age of the newest commit.
+A new process now counts the silence from where the segment after that commit would have ended. An outage of the pool makes a commit older than the input, so a file counts from its own first contact, as does any input if the seeders cannot date the commit.
+A commit that is over 30 s old delays nothing (`BroadcastThatStartsDuringADropoutOfTheRunningOneWaits`). A process that reaches restarted seeders before any of them has a commit still begins at once, as the pool's first publisher must.
 
 **What remains.** If the running broadcast's publishers are all in the minority, the waiting one begins, as it must if they have failed. A displaced file then follows it. Once, after two restarts of the pool, a displaced live broadcast continued its own
 timeline, and a viewer reported a gap of 20 s for 11 s. That was not traced, and the displacement that led to it no longer occurs there.

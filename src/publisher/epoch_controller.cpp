@@ -150,6 +150,8 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
     sole_input_start_time_ = std::min(sole_input_start_time_, now);
   const bool has_input_report = is_reported(PublisherActivity::kIngesting);
   if (has_input_report) sole_input_start_time_ = kNever;
+  if (input.follows_other_broadcast && newest_commit_)
+    input_reports_.set_assumed_input_time(estimate_other_input_time(now, stream_time, input));
   input_reports_.update_reports(now, registry_.get_registrations(), has_input_report);
   const bool is_other_confirmed =
       is_reported(PublisherActivity::kIdle) && now - contact_start_time_ >= kStandbyConfirmationDelay;
@@ -176,6 +178,20 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
 void EpochController::restart_epoch() {
   epoch_record_.reset();
   state_ = kJoinedConcurrentStart;
+}
+
+// A new process has seen no report of input, so the newest commit tells a short fault from a broadcast that has
+// stopped. An outage of the pool makes that commit older than the input. A file loses nothing by allowing for one, and
+// a commit that the seeders cannot date shows that they have restarted.
+TimePoint EpochController::estimate_other_input_time(TimePoint now, StreamTime stream_time,
+                                                     const InputState& input) const {
+  const Commit& commit = newest_commit_.value();
+  const std::optional<Duration> clock_offset = estimate_commit_clock_offset();
+  const StreamTime commit_clock_time = clock_offset ? StreamTime{now.time_since_epoch() + *clock_offset} : stream_time;
+  const Duration age = commit_clock_time - commit.descriptor.ingest_time - commit.ingest_duration;
+  if (abs(age) > kRetentionDuration) return kDistantPast;
+  if (input.can_pause || !clock_offset) return contact_start_time_;
+  return std::min(contact_start_time_, now - age + commit.descriptor.target_duration + kLearningDelay);
 }
 
 // After a restart of all servers, only the viewers know how much of a file they have. It loses nothing by the wait.

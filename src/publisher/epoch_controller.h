@@ -128,6 +128,9 @@ class EpochController {
 
  private:
   [[nodiscard]] bool has_awaited_primary(TimePoint now) const;
+  // Until when the broadcast of the newest commit may have had input. Requires that commit.
+  [[nodiscard]] TimePoint estimate_other_input_time(TimePoint now, StreamTime stream_time,
+                                                    const InputState& input) const;
   [[nodiscard]] bool awaits_epoch_report(TimePoint now, const InputState& input) const;
   [[nodiscard]] bool awaits_primary(TimePoint now, const InputState& input) const;
   [[nodiscard]] EpochState select_state(TimePoint now, const InputState& input, bool has_sufficient_uplink) const;

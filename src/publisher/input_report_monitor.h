@@ -15,8 +15,11 @@ class InputReportMonitor {
     if (!earlier_voters_.empty()) silence_start_time_ = kNever;
   }
 
+  // Applies only until the first report of input.
+  void set_assumed_input_time(TimePoint time) { assumed_input_time_ = time; }
+
   [[nodiscard]] bool has_silence_lasted(TimePoint now, Duration duration) const {
-    return silence_start_time_ <= now - duration;
+    return (silence_start_time_ == kDistantPast ? assumed_input_time_ : silence_start_time_) <= now - duration;
   }
 
  private:
@@ -27,7 +30,8 @@ class InputReportMonitor {
   std::vector<Endpoint> earlier_voters_;
   std::vector<Endpoint> recent_voters_;
   TimePoint sample_time_ = kDistantPast;
-  TimePoint silence_start_time_ = kDistantPast;  // A broadcast that it has never seen running delays nothing.
+  TimePoint silence_start_time_ = kDistantPast;  // kDistantPast before the first report of input.
+  TimePoint assumed_input_time_ = kDistantPast;
 };
 
 }  // namespace braidcast

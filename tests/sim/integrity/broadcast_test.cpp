@@ -127,6 +127,19 @@ TEST(BroadcastTest, WaitingBroadcastDoesNotTakeAnOutageOfThePoolForAnEnd) {
   }
 }
 
+TEST(BroadcastTest, BroadcastThatStartsDuringADropoutOfTheRunningOneWaits) {
+  for (const InputKind kind : {kFile, kNetwork}) {
+    for (Duration start_time = 8200ms; start_time < 9s; start_time += 200ms) {
+      SuccessionPlan plan{{make_broadcast(1, kNetwork, -1s, 40s), make_broadcast(2, kind, start_time, 40s)}, 14s};
+      plan.publishers[0].feed_loss_time = 8s;
+      plan.publishers[0].feed_return_time = 9s;
+      plan.publishers[1].lag = start_time;
+      const SuccessionResult result = simulate_succession(plan);
+      EXPECT_EQ(sum_published_duration(result, 2), 0s) << start_time / 1ms << '\n' << result.log;
+    }
+  }
+}
+
 TEST(BroadcastTest, BroadcastThatStoppedLongAgoDoesNotDelayTheNext) {
   for (const InputKind kind : {kPipe, kNetwork}) {
     SuccessionPlan plan{.publishers = {make_broadcast(1, kNetwork, -1s, 30s), make_broadcast(2, kind, 15s, 6s)},
