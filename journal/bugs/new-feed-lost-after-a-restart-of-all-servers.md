@@ -19,4 +19,7 @@ Until the feed reaches the commit's timestamp, the publisher has the same eviden
 
 A publisher that starts its epoch before any viewer has reported a commit has nothing to compare with. A late viewer then omits the feed's start, and reports that (4 s in the simulator). This fix does not change that case.
 
+**A regression.** Any input counted as having waited for a comparison, because nothing is decided before its first whole segment. A pipe that started 9 s before the restarted seeders therefore played up to 9.8 s late, whatever its timestamps
+(`core4_pipe_backlog_after_reboot_plays_late`, real processes). Only a wait beyond the first two segments counts now (`PipeThatStartsLongBeforeRestartedSeedersKeepsItsDeadlines`).
+
 **Tests.** `SuccessionTest.NewFeedAfterARestartOfAllServersIsCompleteForEarlyAndLateViewers`, `StandbyContinuesANewFeedAfterARestartOfAllServers` and `KnownIssueNewFeedAfterARestartOfAllServersPlaysLate`.

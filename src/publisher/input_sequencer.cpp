@@ -279,7 +279,8 @@ bool InputSequencer::resume_stream(TimePoint now) {
     cut_input_after(last->commit);
   const std::optional<Succession> point =
       plan_succession({config_, buffer_, tracker_, now, resume_offset_}, predecessor_);
-  has_awaited_comparison_ |= !point && !buffer_.get_segments().empty();
+  // Any input waits for its first whole segment, which delays no backlog.
+  has_awaited_comparison_ |= !point && buffer_.get_segments().size() > 2;
   if (!point) return false;
   const Commit* commit = predecessor_ ? &predecessor_->commit : nullptr;
   // A timeout of the predecessor's segmenter may have cut where this one's has not.
@@ -293,6 +294,10 @@ bool InputSequencer::resume_stream(TimePoint now) {
   const bool is_restart = std::exchange(resume_offset_, point->offset) == point->offset;
   offset_ = succession_offset_ = point->offset;
   if (point->may_be_early) early_predecessor_ = commit->descriptor.segment;
+  // A feed that only returns, as a loop may at any iteration, was running before this process.
+  is_new_feed_ =
+      !continues_timeline || (point->junction == Junction::kBreak && point->is_irregular &&
+                              (!commit->flags.has_irregular_timestamps || point->gap->duration > kMaxCopyLag));
   if (point->is_irregular) buffer_.record_timestamp_jump();
   const InputSegment& segment = *buffer_.find_segment(point->offset);
   buffer_.discard_timestamp_jump(segment.position - point->regular_duration, segment.position);
@@ -437,8 +442,7 @@ void InputSequencer::finish_segment(TimePoint now, const InputSegment& segment) 
   SegmentFlags flags = segment.flags;
   flags.has_irregular_timestamps = !config_.file && (is_looping || buffer_.follows_timestamp_jump(segment));
   flags.is_delay_declared = config_.declared_feed_delay.has_value();
-  // The feed of a timeline that it continues was running before this process.
-  flags.is_feed_start = segment.offset == 0 && tracker_.has_seen_feed_start() && placement_.timeline == epoch_;
+  flags.is_feed_start = segment.offset == 0 && tracker_.has_seen_feed_start() && is_new_feed_;
   pipeline_.finish_segment(finish_time, segment, flags, is_looping ? 0 : segment.end_timestamp,
                            {tracker_.get_flow(), buffer_.find_first_datagram(segment)});
   pending_locations_[pipeline_.get_next_segment() - 1] = {

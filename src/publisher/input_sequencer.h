@@ -145,6 +145,7 @@ class InputSequencer {
   TimePoint offer_time_{};                // Of that segment.
   bool has_awaited_comparison_ = false;   // Whether plan_succession has needed more input in this epoch.
   bool is_retrying_ = false;
+  bool is_new_feed_ = false;          // Whether its input is another feed than the predecessor's.
   bool is_next_commit_late_ = false;  // Its media has missed a deadline under an earlier number.
   // Of the segments that await their quorum, with the signed ingest times.
   std::map<SegmentNumber, PendingLocation> pending_locations_;

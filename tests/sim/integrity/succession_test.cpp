@@ -241,6 +241,12 @@ TEST(SuccessionTest, LongerRecordingContinuesALiveFeedWithAWarningOnlySoonAfterI
   }
 }
 
+TEST(SuccessionTest, KnownIssueLongerRecordingSoonAfterALiveFeedIsNotReplayedWhole) {
+  const Duration played_duration = sum_played_duration(simulate_file_after_live_feed(-4s, 12s), 0);
+  EXPECT_EQ(played_duration, 9s + 3s);
+  GTEST_SKIP() << "expected failure: a replay omits the first 9 s of the file, as a takeover must";
+}
+
 TEST(SuccessionTest, FileThatAddsNothingOnlyEndsALiveStreamThatItHasFollowedOrThatItNames) {
   for (const auto& [start_time, broadcast_id] : {std::pair<Duration, BroadcastId>(2s, 0), {20s, 1}}) {
     const SuccessionResult result = simulate_succession(
@@ -263,6 +269,35 @@ TEST(SuccessionTest, FileThatEndsWithinAStoppedLiveStreamPlaysFromItsStart) {
     EXPECT_EQ(sum_played_duration(result, 0), 17s + duration) << result.log;
     expect_clean_end(result, 2);
   }
+}
+
+// The first match has no end, so the second continues its timeline. Its publishers wait for their common feed.
+TEST(SuccessionTest, TakeoverEarlyInASecondMatchOmitsNothing) {
+  for (const InputKind kind : {kPipe, kNetwork}) {
+    for (const Duration feed_start_time : {15s, 47s}) {
+      for (const Duration kill_delay : {1500ms, 4200ms}) {
+        const PublisherPlan feed{
+            .kind = kind, .start_time = feed_start_time - 3s, .lag = feed_start_time, .encoder = 1};
+        SuccessionPlan plan{{{.shutdown_time = 9s, .input_duration = 8s}, feed, feed}, feed_start_time + 18s};
+        plan.publishers[1].kill_time = feed_start_time + kill_delay;
+        plan.publishers[2].is_standby = true;
+        const SuccessionResult result = simulate_succession(plan);
+        EXPECT_EQ(sum_played_duration(result, 1), 12s) << result.log;
+      }
+    }
+  }
+}
+
+TEST(SuccessionTest, SkipsAddUpToTheGapBeforeTheFirstKeyframeOfTheNextStream) {
+  const SuccessionResult result =
+      simulate_succession({.publishers = {{.kind = kFile, .start_time = 0s, .input_duration = 4s},
+                                          {.start_time = 12400ms, .input_duration = 30s, .encoder = 1}},
+                           .duration = 24s,
+                           .keyframe_interval = 3s,
+                           .viewer_outlives_stream = true});
+  ASSERT_EQ(result.gaps.size(), 1U) << result.log;
+  EXPECT_GT(result.gaps[0].min_duration, 1s);
+  EXPECT_EQ(result.skipped_duration, result.gaps[0].min_duration) << result.log;
 }
 
 TEST(SuccessionTest, FallbackFileTakesOverFromALiveFeedWithoutDelay) {
@@ -497,6 +532,20 @@ TEST(SuccessionTest, NewFeedAfterARestartOfAllServersIsCompleteForEarlyAndLateVi
         EXPECT_EQ(sum_played_duration(result, 1), 24s) << result.log;
       }
     }
+  }
+}
+
+// The timestamps of the new feed are 29 s behind the stream's, so they need no comparison.
+TEST(SuccessionTest, PipeThatStartsLongBeforeRestartedSeedersKeepsItsDeadlines) {
+  const PublisherPlan feed{.kind = kPipe, .start_time = 29s, .lag = 29s, .input_duration = 20s, .encoder = 1};
+  const SuccessionResult result = simulate_succession({.publishers = {{.kill_time = 26s, .input_duration = 30s}, feed},
+                                                       .duration = 58s,
+                                                       .outage_start_time = 26s,
+                                                       .outage_end_time = 38s});
+  EXPECT_GE(sum_played_duration(result, 1), 9s) << result.log;
+  for (const auto& [frame, skipped_duration, time] : result.played_frames) {
+    if (frame.encoder != 1) continue;
+    ASSERT_LE(time, feed.lag + kFrameDuration * frame.index + 4100ms) << result.log;
   }
 }
 
