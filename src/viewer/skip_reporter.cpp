@@ -217,7 +217,28 @@ bool SkipReporter::align_with_successor(const TimelineEntry& entry) {
   return true;
 }
 
+// The distance to another broadcast does not include the rest of one that had no end.
+void SkipReporter::report_rest_of_saved_broadcast(const TimelineEntry& entry) {
+  if (!has_begun() || !is_at_saved_cursor() || !cursor_.reference || cursor_.has_stream_ended || !entry.descriptor)
+    return;
+  const auto saved = timelines_.find(cursor_.timeline);
+  const auto next = timelines_.find(entry.descriptor->timeline);
+  if (saved == timelines_.end() || next == timelines_.end() || next->first <= saved->first) return;
+  const DatedCommit& last = saved->second.newest_commit;
+  const Commit& next_commit = next->second.newest_commit.commit;
+  if (!is_other_broadcast(next_commit.broadcast_id, last.commit) || next_commit.history.ended_timeline != 0 ||
+      last.commit.descriptor.segment <= cursor_.last_segment || last.commit.get_end_position() <= cursor_.position)
+    return;
+  report_skip({.segment = last.commit.descriptor.segment,
+               .reason = SkipReason::kLate,
+               .duration = last.commit.get_end_position() - cursor_.position,
+               .precedes_start = true});
+  cursor_.record_skipped_commit(last);
+  saved_segment_ = cursor_.last_segment;
+}
+
 void SkipReporter::report_media_before(const TimelineEntry& entry) {
+  report_rest_of_saved_broadcast(entry);
   std::optional<Duration> gap = has_begun() ? locate_entry(entry) : std::nullopt;
   if (!gap) return;
   // The cursor may have been related to this timeline before the commit that bounds the gap arrived.
@@ -306,8 +327,8 @@ void SkipReporter::record_omitted(const TimelineEntry& entry) {
 }
 
 void SkipReporter::record_played(const TimelineEntry& entry, bool follows_missed_broadcast) {
-  const bool has_missed_broadcast = follows_missed_broadcast && has_begun() && !cursor_.reference;
-  if (has_missed_broadcast) cursor_.missed_gap = GapEvent{};
+  const bool has_missed_broadcast = follows_missed_broadcast && has_begun() && !has_played_;
+  if (has_missed_broadcast) cursor_.missed_gap = add_gaps(cursor_.missed_gap, GapEvent{});
   has_logged_omission_ = false;
   const Commit& commit = entry.commit.value();
   // A recorder that stopped between two streams joins the next one like any viewer.
@@ -434,8 +455,10 @@ void SkipReporter::report_skip(SkippedEvent event) {
   if (is_missing && event.follows_pause) event.reason = SkipReason::kLate;
   event.is_estimate |= event.reason == SkipReason::kPossibleRepeat;
   cursor_.record_skip(event.duration);
-  // A stream begins at its first keyframe.
-  if (cursor_.last_segment == 0 && event.reason == SkipReason::kNoKeyframe) return;
+  // A viewer's first stream begins at its first keyframe. Before a later one, the gap includes that media.
+  if (cursor_.last_segment == 0 && event.reason == SkipReason::kNoKeyframe &&
+      (!has_played_ || event.duration <= kMaxEstimateError))
+    return;
   cursor_.last_segment = event.segment;
   ++skipped_count_;
   const Duration segment_duration =

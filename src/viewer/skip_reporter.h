@@ -118,6 +118,8 @@ class SkipReporter {
   [[nodiscard]] Duration estimate_rest(const StreamEnd& end) const;
   // Whether the next report begins where the earlier process stopped.
   [[nodiscard]] bool is_at_saved_cursor() const { return saved_segment_ == cursor_.last_segment; }
+  // For a restarted recorder: reports the published media between its cursor and the broadcast of `entry`.
+  void report_rest_of_saved_broadcast(const TimelineEntry& entry);
   // Sets `event.segment_count`.
   void report_skip(SkippedEvent event);
 

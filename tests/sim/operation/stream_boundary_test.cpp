@@ -171,6 +171,24 @@ TEST_P(StreamBoundaryTest, WaitingViewerReportsAGapForAnUnendedBroadcastThatItHa
   }
 }
 
+// Only the first epoch of the next broadcast names the missed one.
+TEST_P(StreamBoundaryTest, KnownIssueWaitingViewerMissesAnUnendedBroadcastBeforeATakeoverUnreported) {
+  watch_stream(kViewerPort);
+  advance_time(6500ms);
+  set_links(kViewerPort, true);
+  for (const auto& [label, broadcast_id] : {std::pair<char, BroadcastId>('a', 1), {'b', 2}, {'c', 2}}) {
+    publish_stream(label, 1, {}, broadcast_id);
+    advance_time(8s);
+  }
+  set_links(kViewerPort, false);
+  advance_time(10s);
+  const Observations& viewer = get_observations(kViewerPort);
+  EXPECT_THAT(viewer.played_labels, testing::MatchesRegex("c{4,}"));
+  EXPECT_GE(viewer.skipped_duration, 8s);
+  ASSERT_EQ(viewer.gaps.size(), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(viewer.skipped_duration, 20s), "skipped_duration");
+}
+
 TEST_P(StreamBoundaryTest, WaitingViewerReportsNoUnendedBroadcastThatStoppedBeforeItsWait) {
   int port = kViewerPort;
   for (const Duration clock_error : {0h, 1h}) {
@@ -305,6 +323,20 @@ TEST_P(NamedStreamBoundaryTest, RestartKeepsTheNumbersOfAnUnendedStreamForAnothe
   publish_stream('b', 2);
   advance_time(15s);
   EXPECT_THAT(get_observations(kViewerPort).played_labels, testing::MatchesRegex("a+b{7,}"));
+}
+
+TEST_P(NamedStreamBoundaryTest, KnownIssueSeedersWithoutStateForgetTheNumbersOfAnotherKey) {
+  watch_stream(kViewerPort);
+  publish_stream('a', 1, 1h);
+  advance_time(8s);
+  kill_node(kPublisherPort);
+  for (auto& [port, commits] : epoch_commits_) commits.clear();
+  start_seeders();
+  publish_stream('b', 2);
+  advance_time(15s);
+  const std::string& labels = get_observations(kViewerPort).played_labels;
+  EXPECT_THAT(labels, testing::StartsWith("aaaa"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(labels, testing::EndsWith("b")), "labels");
 }
 
 INSTANTIATE_TEST_SUITE_P(Streams, StreamBoundaryTest, testing::Values("", "league/a"),

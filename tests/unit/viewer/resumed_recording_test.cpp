@@ -92,6 +92,17 @@ TEST_F(ResumedRecordingTest, GapOverAnEndOmitsTheIdleTime) {
   expect_one_gap(3s, 0s);
 }
 
+TEST_F(ResumedRecordingTest, ReportsTheRestOfAnUnendedBroadcastBeforeTheNext) {
+  playout.resume_from_cursor(make_cursor(2));
+  playout.add_commit(now, seal_source_segment(5).commit);
+  Segment segment = seal_next_stream();
+  segment.commit.broadcast_id = 2;
+  deliver_segment(segment);
+  EXPECT_EQ(sum_reports_until(20s), 3s);
+  EXPECT_EQ(playout.get_played_count(), 1);
+  EXPECT_EQ(output.get_events<GapEvent>().at(0).min_duration, 3s);
+}
+
 TEST_F(ResumedRecordingTest, FileThatStartsOverIsAnUnknownGapAndNoSkip) {
   PlaybackCursor cursor = make_cursor(9);
   cursor.record_skip(1s);
