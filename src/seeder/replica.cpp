@@ -294,6 +294,8 @@ bool Replica::receive_control_message(TimePoint now, const Datagram& datagram) {
     if (position_.needs_epoch_report(now, *epoch_report) && server_.verify_epoch_report(now, datagram, *epoch_report) &&
         position_.accept_epoch_report(now, *epoch_report, verifier_)) {
       if (epoch_report->commit) apply_saved_end(*epoch_report->commit);
+      // A viewer's commit may be of any age, so only a server's next one shows that the stream runs.
+      if (epoch_report->commit && commit_time_ == kNever) commit_time_ = now - kStreamStopTimeout;
       publisher_client_.mark_epoch_stopped();
       has_changes_ = true;
     }

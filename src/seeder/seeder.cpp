@@ -253,7 +253,7 @@ void Seeder::publish_host_state(TimePoint now) {
                         .pool_tag = config_.pool_tag,
                         .neighbors = neighbors_,
                         .replica_rate = replica_rate_,
-                        .has_catalog = catalog_exchange_.is_current(),
+                        .has_catalog = catalog_exchange_.is_current() || now >= first_contact_timeout_.value_or(kNever),
                         .final_commits = final_commits_};
   if (state == server_.get_host_state()) return;
   for (ContentSink* sink : sinks_) sink->set_host_state(now, state);

@@ -146,6 +146,9 @@ void Seeder::update_catalog(TimePoint now) {
   }
   contact_start_time_ = revocations_.is_isolated() ? kNever : std::min(contact_start_time_, now);
   catalog_exchange_.set_current(revocations_.is_current() && contact_start_time_ <= now - kCatalogDelay);
+  // Without peers, it finds the other seeders only through its publisher, which may start much later.
+  const bool knows_pool = !config_.peers.empty() || contact_start_time_ != kNever;
+  first_contact_timeout_ = knows_pool ? kNever : first_contact_timeout_.value_or(now + kCatalogDelay);
   const bool has_running_stream = find_registered_replica(now) != nullptr;
   catalog_exchange_.update_catalog(now, has_running_stream ? *neighbors_ : std::span<const MemberRecord>{},
                                    config_.peers);

@@ -132,6 +132,49 @@ TEST_F(SeederReportTest, StoppedStreamIsNotListedAsLiveAndStaysStoppedAcrossRest
   EXPECT_THAT(list_streams({3}), ElementsAre(match_live_flag(true)));
 }
 
+// No seeder then has the stream's clock, by which it could date the viewer's commit.
+TEST_F(SeederReportTest, WaitingViewerDoesNotMakeAStoppedStreamLiveAfterRestarts) {
+  const SeederConfig config{.publishers = {make_endpoint(kPublisherPort)}};
+  start_pool(config);
+  start_publisher(kPublisherPort, 'd');
+  start_viewer(kViewerPort, {1, 2});
+  advance_time(8s);
+  kill_node(kPublisherPort);
+  advance_time(40s);
+  start_pool(config);
+  advance_time(6s);
+  EXPECT_TRUE(get_statistics(1).streams.at(0).has_stopped());
+  for (int port = 1; port <= kSeederCount; ++port) EXPECT_TRUE(get_statistics(port).is_accepting) << port;
+  start_publisher(kPublisherPort, 'd');
+  advance_time(20s);
+  EXPECT_TRUE(get_statistics(1).streams.at(0).is_live);
+  EXPECT_FALSE(get_statistics(1).streams.at(0).has_stopped());
+}
+
+// Expected failure: the catalog has no report for the default stream, and no viewer brings a commit.
+TEST_F(SeederReportTest, KnownIssueRollingRestartForgetsAStoppedDefaultStream) {
+  const SeederConfig config{.publishers = {make_endpoint(kPublisherPort)}};
+  start_pool(config);
+  start_publisher(kPublisherPort, 'd');
+  advance_time(8s);
+  kill_node(kPublisherPort);
+  advance_time(35s);
+  ASSERT_TRUE(get_statistics(1).streams.at(0).has_stopped());
+  restart_seeder(1, config);
+  advance_time(5s);
+  EXPECT_TRUE(get_statistics(1).is_accepting);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_statistics(1).streams.at(0).has_stopped()), "has_stopped");
+}
+
+TEST_F(SeederReportTest, SeederWithoutPeersListsTheDefaultStreamBeforeItsPublisherRuns) {
+  start_seeder(50, {.publishers = {make_endpoint(kPublisherPort)}});
+  advance_time(3s);
+  start_viewer(kViewerPort, {50}).request_stream_list(get_time());
+  advance_time(2s);
+  ASSERT_EQ(get_observations(kViewerPort).stream_lists.size(), 1);
+  EXPECT_THAT(get_observations(kViewerPort).stream_lists.at(0).streams, ElementsAre(StreamListEntry{}));
+}
+
 TEST_F(SeederReportTest, SeederWithoutTheDefaultStreamRefersItsViewers) {
   for (int port = 3; port <= 8; ++port) restart_seeder(port, {.publishers = {make_endpoint(kPublisherPort)}});
   restart_seeder(9);
