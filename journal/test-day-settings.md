@@ -141,3 +141,23 @@ The bare load also carries a tenth fewer bytes than any protocol could, because 
 
 On 500 machines, 27 whose tunnel queued datagrams for a second had 99% of the skips. The message budget and the queue backoff were written for that, but no such queue formed on 40 machines, so neither has met its cause.
 Only 500 machines can say whether they help or harm. Sets of machines differ more than versions do, so one set runs 10a39a90 and then 853588a2, which lacks both.
+
+Each version ran once, the newer first, on 498 machines of 3 cores and two of 8. That took 339 core-hours.
+
+| | 10a39a90 | 853588a2 |
+| --- | --- | --- |
+| Skipped, of about 5,178,000 | 162,887 | 247,315 |
+| Viewers that never started | 54 | 144 |
+| `recovery` violations | 555 | 906 |
+| `deadline` violations | **33** | 2 |
+| Machines with 99% of the skips; 25 are in both sets | 45 | 47 |
+| The worst tenth: datagrams sent a second, median round trip, segments played a second | 6,062; 0.29 s; 127 | 8,530; 0.88 s; 87 |
+| Stolen cores: all machines, the worst tenth | 0.14; 0.49 | 0.14; 0.52 |
+| Busy cores; their limit | 1.83; 1.14 | 1.84; 1.15 |
+
+**They help, by about a third in this one pair, and test day still fails by a factor of 3,000.** The slow machines send as many datagrams as healthy ones now, instead of 45% more, but still receive the whole stream's bytes. An earlier set of machines
+had skipped 143,789 without either change, so a comparison across sets would have shown a loss.
+
+**The backoff probably costs late reports.** Ten of the 33 are listed, and all are of the segments just before the takeover, 1.3 to 11.6 s late. In the six records that I read, the viewer had heard of a segment only every few seconds, and had been sent
+the new epoch's descriptor 1.5 to 5 s before its report. My guess is that it discards a Status that is so old, while the checker counts it. A round trip that rises in steps to between 2.5 and 5 s, with a takeover, gave no violation in six simulations of
+each of three versions. The shared queue of `shared_queue_test.cpp` cannot show it, because its recorder sees a datagram before the queue. It is not traced further.
