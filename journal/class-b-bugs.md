@@ -48,3 +48,21 @@ Both failed on their one seed after unrelated changes. Seeds 1 to 8, simulated, 
 | The same: seeds at or under its limit of 850 | 3 | 3 |
 
 `TwoStalls` had [a cause that is fixed](bugs/cpu-backlog-taken-for-a-slow-link.md), and its strict test is back. Other seeds can still have up to four violations. The crowd is a bounded expected failure, with over 835 playing viewers.
+
+## The last check for 0.4.1
+
+All figures are simulated. "Reproduces" without figures means that the bug's expected failure still shows it at 37f15c85.
+
+| bug | state | attempt or bound |
+| --- | --- | --- |
+| Late reports after restarts, backlogs and splits | 7 of 1,000 `continuity` seeds | [Four causes, and one attempt that was not kept](bugs/late-reports-after-several-faults.md). |
+| A stall of the pool in a split | Reduced from 12 of 16 seeds to 1 | [A successor's copies counted as a backlog](bugs/backlog-cutoff-after-a-split.md). |
+| A site restarts in a split | 2 of 30 seeds | Three epochs follow each other within 3 s, and the traced viewer changes sides three times. At its first move it leaves working senders for dead ones. Keeping a lagging sender until others have confirmed the stream's rate gave 128 skips of 9,000 for 127, and 4 failing seeds. It is not kept. |
+| Deep fades | Reproduces | No new attempt. |
+| The worst link at a delay of 2 or 3 s | Reproduces | No new attempt. [Its bound](bugs/late-publisher.md#a-last-round-with-too-few-copies) is that of any segment without a repair round. |
+| Narrow links, small caps and falling uplinks | Reproduces | No new attempt. `BacklogOverflowsANarrowLink` and `AmpleRateFromSmallSeeders` passed on their own seeds, and each breaks `recovery` on 1 of 20 seeds from 5840001. |
+| Shapers, short seeder queues, slow paths and slow uplinks | Reproduces | No new attempt. |
+| A takeover in a pool at 75% | Reproduces | No new attempt. |
+| A publisher near its CPU limit needs 7 s | Reproduces | No new attempt. [The heartbeats of the pause](bugs/publisher-near-its-cpu-limit.md) alone take 2.9 s to drain. |
+
+The six without an attempt need a change of rate control, of segment selection or of the heartbeats. A comparison on enough seeds to exclude a regression of those did not fit the time.

@@ -76,6 +76,18 @@ The first pacer waited for the probe budget, which stale sessions had used up, a
 in parentheses: 769 (100) with 853588a2 at 70% load; 1,214 (394) with the pacer at 68%; and 1,170 (204) at 68% and 1,358 (65) at 82% without it. These are single runs on a busy machine, so a regression from 853588a2 is neither shown nor ruled out.
 It was not traced. Refused connections during the downtime probably use up the probe budget, and one new TCP connection catches up slowly. The simulator paces its WebSocket viewers too, and so understates their skips.
 
+**Repeated, it shows no regression.** Eight runs of each build, half of them at the same time on two cores, had about 0.5 cores for the six seeders, on a busy machine. The skips follow the load before the fault, which the calibration leaves between 69 and 84%.
+
+| seeder | skips of 9,600, with the load in percent | mean |
+| --- | --- | --- |
+| 853588a2 | 2,359 (69), 2,087 (70), 1,664 (75), 2,385 (76), 2,960 (79), 3,278 (79), 3,589 (80), 3,715 (82) | 2,755 at 76% |
+| 10a39a90 | 1,384 (69), 2,619 (72), 1,954 (74), 3,333 (77), 4,112 (77), 2,499 (78), 3,535 (82), 3,561 (84) | 2,875 at 77% |
+| Handshakes always get a tenth of a backlogged thread | 2,180 (73), 2,079 (76), 1,585 (77), 2,731 (83) | 2,144 at 77% |
+| They always get 60% | 5,821 (72), 5,711 (73), 5,760 (73), 6,686 (77) | 5,995 at 74% |
+
+Both builds stay saturated for about the 16 s of the observation. With 60%, the skips end after about 12 s, so the 3,600 handshakes cost about 3 s of a core, or 6 s of this pool. That is twice what the live delay has to spare, and only one handshake in six is urgent.
+A tenth saves a quarter of the skips. It is not kept, because the same share serves WebTransport, where an eighth was worse than half, and new viewers under any backlog.
+
 **Cost.** After a restart of a busy pool, a browser has one sender for about 4 s, and four after about 15 s.
 
 ## What stands in the way

@@ -95,7 +95,7 @@ These leads are not traced:
 - A file's publisher exits with 0 although the stream lacks the file's start.
 - By reading: `returnToLive()` after a long pause fires all passed cues at once, `autoplay` may cancel an early `pausePlayback()`, and the `fsync` of each segment may block appends on a slow ext4 disk.
 - 200 seeders on two cores collapsed without any fault.
-- A restart of a busy pool cost WebSocket viewers 1,170 and 1,358 of 9,600 segments, against 769 in one run of 853588a2.
+- A restart of a busy pool cost WebSocket viewers 1,170 and 1,358 of 9,600 segments, against 769 in one run of 853588a2. [Eight runs of each](handshake-priority.md#one-session-at-a-time) later showed no difference.
 - Simulated: 300 kbit/s in 250 ms segments at a 1 s delay, with two killed seeders, skipped 26 to 32 against 0 to 8 before the request budget.
 
 ### The searches afterwards

@@ -17,5 +17,7 @@ All figures are from real processes and the kernel's TCP, on nine cores of a bus
 
 No skip in 25,521 segments shows a ratio below 1.2e-4, which is just short of showing the target of 1e-4. The 0.38% of 0.4.0 is from `bench/compare_seeders.py`, where one seeder is near its CPU limit and none fails.
 
+The case `10%` with 36 viewers skipped 6 of 4,847 in 140 s, with the busiest of three emulators at 25%. One emulator would need about 56%, so a slower machine may explain its one run with 960 skips. That is not shown.
+
 **What it shows of the product.** The saturated emulator still took 0.96 wire bytes per media byte, or 83% of the demand, and only 21% of the segments played. So WebSocket viewers behind one overloaded queue play far less than it carries,
 in 0.4.0 too. That is now part of the known issue of WebSocket. No fix was attempted.
