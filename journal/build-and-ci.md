@@ -31,3 +31,16 @@ The test suite runs the units' command lines, but not systemd.
 One sample was cut at a fixed byte offset, packet 15,000. The encoder is multithreaded, and the nearest keyframe was at
 packet 14,773 in one run and 15,345 in another, so the expected segment count failed on a new checkout. The cut is now in
 the middle of that group of pictures.
+
+## The order of the unit and simulator tests
+
+Under AddressSanitizer, the 2,665 tests of one run on 32 cores took 17,495 s together, so the limit is 547 s, and the longest took 618 s. The run took 908 s, because a new build directory has no recorded costs, and CTest
+then starts the parameterized simulations last. The table replays that run's times through a list scheduler, which gives 904 and 140 s for the measured 908 and 141 s.
+
+| order | AddressSanitizer | release |
+| --- | --- | --- |
+| As listed | 904 s | 140 s |
+| The 13 longest first | 648 s | 100 s |
+| Then five long suites, as in `tests/sim/test_costs.cmake` | 618 s | 83 s |
+
+One test for each seed of `LostHeartbeatsDoNotLowerTheQuorum` could gain at most 71 s more, and was not tried. The end-to-end tests keep their 8 workers: with 12, two had failed.

@@ -34,3 +34,24 @@ Each pair of ranges overlaps, so three runs do not give the size of the cost, bu
 **There is no such cost for native viewers or WebTransport.** With seeders of both versions on one core at the same time (`bench/compare_seeders.py`, on a busy Zen 5 machine), 38a0f955 took
 1.006, 0.987 and 1.002 times the process time of 6f054a34 for native viewers, and 1.010, 0.992 and 1.009 times for Chromium. In a profile, `TokenPacer` has about 0.2%.
 All those viewers share one token. WebSocket was not measured again.
+
+### The whole round
+
+6f054a34 against 37f15c85, on an idle Zen 3 machine, in three alternating runs, all listed in their order. Both executables ran under the newer `bench/capacity.py`, so both seeders ran without root.
+The cores waited for their host for under 1 s in each run of 225 s. [performance.md](../docs/performance.md#cost-of-a-seeder) has the commands.
+
+| measure | 6f054a34 | 37f15c85 | change of the median |
+| --- | --- | --- | --- |
+| Native viewers per core | 5,854, 4,945, 5,393 | 5,711, 4,970, 5,338 | -1.0% |
+| WebTransport viewers per core | 888, 786, 875 | 1,083, 893, 999 | +14% |
+| WebSocket viewers per core | 609, 575, 603 | 592, 617, 628 | +2.3% |
+| nginx in the same run | 747, 710, 719 | 754, 698, 702 | -2.4% |
+| WebSocket skips, of about 9,700 | 18, 36, 17 | 5, 3, 17 | |
+| Mbit/s per native viewer | 4.38, 4.36, 4.37 | 4.40, 4.40, 4.41 | +0.7% |
+| Mbit/s per WebTransport viewer | 4.47, 4.49, 4.48 | 4.43, 4.46, 4.47 | -0.4% |
+| Mbit/s per WebSocket viewer | 4.45, 4.43, 4.44 | 4.44, 4.44, 4.46 | 0% |
+| Motion after navigation, median of 8 visits in ms | 762, 768, 752 | 767, 762, 744 | 0% |
+| Motion after a switch, the same | 298, 277, 288 | 300, 304, 308 | +5.6% |
+
+Three changes lie outside the other version's range: the gain of WebTransport, 0.7% more bytes for a native viewer, and 16 ms more for a switch. Neither cost was traced to a change.
+A switch's single times overlap entirely, from 250 to 344 ms. The native gain of 17% that 955d810e showed in an earlier series did not repeat.
