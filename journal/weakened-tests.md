@@ -409,3 +409,77 @@ These later changes have no independent verdict:
 - **Laxer, after a failing run:** the expected failure `TwoStalls` permits 8 `recovery` violations instead of 4, which is two viewers instead of one. It stops at its first violating seed, so its bound held by chance. On seeds 1 to 16, 853588a2 has
   violations on six (2, 6, 7, 8, 8 and 24), and b855270b on two (8 and 8). The latter skips 8% more in that scenario, about 2,220 against 2,055, which is not traced.
 - The message bound of the worst link at a delay of 2 s, which was new, is now an expected failure with a limit of 8 times. Meeting it [cost segments](bugs/empty-budget-withholds-jobs.md).
+
+## The last review of 0.4.1
+
+A model that wrote none of the tests and no product code read every removed or changed line of tests/sim, tests/audit and src/testbed/check from 6f054a34 to 10a39a90, the simulator's changes, and the removed lines of most unit and
+end-to-end tests. It covers the changes that the two sections above list as without a verdict. No scenario file changed. Figures are simulated. The tests that this review added have no review of their own.
+
+### Laxer
+
+| what had changed | verdict |
+| --- | --- |
+| Three tests of `SuccessionTest` accept a loss of live input while a publisher waits. | The trade is right, because `live_edge` forbade the former playback. But intact input is lost, and no known issue said so. The former assertion is back in three expected failures of `TakeoverCostTest`, with a known issue. |
+| The `live_edge` checker adds a standby's lead to every deadline after a takeover from a later copy. | Laxer: the exemption never ends, although the standby catches up. The checker is a part of the executable, and is unchanged. `KnownIssueStandbyWithAnEarlierCopyPlaysAfterItsOwnDeadlines` has the former deadline, and requires the catch-up. |
+| The continuity checker permits a needless gap after a takeover in a loop's first iteration. | Laxer, but narrow in time. `KnownIssueTakeoverInTheFirstIterationOfALoopReportsANeedlessGap` has the former assertion. |
+| The expected failure of the message bound at 900 ms and 10% loss became an ordinary test at 800 ms. | Laxer, and not recorded. At 900 ms a viewer still sends 2.8 times the reference. That input is an expected failure again. |
+| `LongerRoundTripOfALossyLinkDoesNotPassForAQueue` lost its expected failure. | It still skips 2 of 384 segments, so that is restored, as `KnownIssueLongerRoundTripOfALossyLinkCostsAFewSegments`. The bound of 98% stays. |
+| `TwoStalls` permits 8 violations instead of 4. | Laxer. On seeds 1 to 9, 0.4.0 has 2 violations on one seed, and 10a39a90 has 8 on one seed and 8% fewer skips. The case already is the expected failure of no violation, so a second one for 4 would add nothing. It now runs all eight seeds, and bounds their sum. |
+| `NewViewersSkipBehindAShaperWithADeepQueue` may fail on any of eight seeds. | Accepted. It is strict, has gained an upper bound, and counts the bug as fixed only if all eight pass. |
+| test_long_seeder_list.py is deleted. | Accepted. It was an expected failure that was not strict. Its replacement requires 12 viewers instead of 6, in 7 s instead of 8, with up to 200 entries, but without real sockets. |
+
+### As strict or stricter
+
+| what had changed | verdict |
+| --- | --- |
+| The expected failure of a distant publisher's first segments. | 0.4.0 had no such test. It fails for any stall after 15 segments, and has a known issue. It is not strict, because it runs in real time. |
+| The expected failure of the worst link's messages at a delay of 2 s. | 0.4.0 had no such test. It is strict, has upper bounds in both directions, and permits no skip. |
+| `CpuShortageTest`, `RestartCostsSomeBrowsersSegments`, and the tests of slow_node_test.cpp and late_publisher_test.cpp. | Stricter, on the same seeds and workloads. |
+| The simulator queues handshakes, and resets the sessions of a restarted seeder. | Accepted. It uses the product's own budget and order, and the reset costs a round trip that the former model omitted. The reset also tells the viewer of the restart, as real transports do. Results with browsers are not comparable with those of 0.4.0. |
+| The checker locates a loop's segment by the commit's arrival time. | Accepted. It now uses a time that the publisher states, but only to choose among equal bytes, and falls back to the former rule. |
+| The simulated feed has no timestamp before its first frame with media. | Accepted: the segmenter has none either. |
+| key_replacement_test.cpp, link_change_test.cpp, hostile_class_test.cpp and the rest of reliable_transport_test.cpp. | Cases and seeds were added, and fixtures keep their defaults. |
+| known_failures.py lost two entries. | Stricter. |
+| The test of the locked-memory limit drops its thread's capabilities. | Sound by reading: with a limit of 0 no burst completes, so loopback cannot cause the splicing. On a kernel that does not enforce the limit it would pass without the fix. |
+
+### Expected failures
+
+- `KnownIssueBusyPoolTest` stopped at its first failing seed. It now runs all eight, and bounds their sum too.
+- About 25 cases had no upper bound, and have one now. It is 1.2 to 4 times the present figure for ratios, and wider for small counts, so that it finds a collapse and not a change of timing.
+- `CrowdThatIdleSeedersOfOneCoreAdmitIsShedAgain` and `WindowsSpreadTheBacklogOfABusyPool` meet the assertions of 0.3.0, and are ordinary tests again. The first also does on seeds 2 to 5.
+- Four that are not strict show nothing on their present seeds: `RestartOnASharedCore` of `KnownIssueBusyPoolTest`, `AmpleRateFromSmallSeeders`, `BacklogOverflowsANarrowLink` and `KnownIssueViewerThatResumesBesideARestartedSiteReportsLate`. No other seeds were searched.
+- Entries that had none or a partial one gained about 25. One corrected a figure: beside a download with a deep queue, viewers skip 8% (558 of 6,979), and 7% with 0.4.0 (478 of 6,974), where the entry said 4%.
+
+### Promises
+
+| what had become weaker | now |
+| --- | --- |
+| A takeover with the same feed: "Nothing" had gained a gap on a loop or from a new standby. | Restored, with a new known issue. |
+| `integrity` had gained splits and repeats, and `live_edge` an earlier standby, as parts of the promise. | Restored. They are known violations. |
+| `upload_cap` "has no conditions", but the threat model had gained the kernel's answers. | It is a known violation. |
+| overload.md said that the guarantees assume under 85% CPU load, where `recovery` says 90%. | It is advice for sizing again. |
+| A seeder can raise the next epoch's number, and an issuer key can revoke a stream key. | Both are in the known issue of leaked secrets. |
+| A viewer fetches no preroll from senders that lack CPU time, and a stream loses its share after 35 s without a publisher. | Unchanged: both are new rules that withdraw no promise. |
+
+### The laxer checks and narrowed promises of 0.4.0
+
+| case | state |
+| --- | --- |
+| T102, the audit | `skip_after_failure_and_switch` now follows every failure, because the check ignores a seeder that served nobody. That was not run. CI still runs none of the audit's expected failures; the duplicated datagram now has a unit test. |
+| T107, fixtures and the `network` fuzzer | As listed. |
+| T108, the checker's bounds | As listed. `KnownIssueClipThatIsSentAgainLosesItsStart` and the test of filler below show the cost, but no test has the former widths. |
+| T109, inputs without a test | Filler over SRT (36 of 72 skipped) and a standby that joins a loop are expected failures. Publication just after the bootstrap peer's failure passes, as an ordinary test. Unique bytes without timestamps still have none. |
+| T110, raised limits | The crowd is restored. The loss of UDP, the delay of 650 ms (it is 720) and the standby with 4.5 s of input are expected failures. The last 30 segments of a player with a clock must all come within 370 ms; the slowest takes 353, so 340 is not restored. `5mbps-lossy` is as listed. |
+| T111, tests that pass by their seed | As listed. `RestartOnASharedCore` passes on seeds 9 to 16 too. |
+| T112, unbounded expected failures | Bounded, as above. |
+| T113, `lab` on many hosts | Restored by the round: the milder links and the special settings are deleted. |
+| T114, the audit's exemptions | A declared delay has its former width. The rest is as listed. |
+| T115, the checker's exemptions | The backlog of a loop is fixed. The restoration's margin and the lagging seeders have expected failures. Overlapping preroll still passes. |
+| T116, alerts and screen delay | As listed, and not run. |
+| T117, `load` | As listed, with its expected failure and known issue. |
+| N101, N103, N104, N105, N107 and N109 | The promises are restored, and link to their known issues. N101 has no expected failure; the audit still requires 3 s. |
+| N102, a loop's first iteration | It is a known issue again, with an expected failure. |
+| N106, another encoder's declared delay | Fixed by the round. |
+| N108, known violations | Both are known issues with expected failures. |
+| N110, test day | test-day.md reports 200 viewers on each machine again, and its failure is a known issue. |
+| N111, exact in 0.3.0 | The file, the split on a loop and the undeclared delay on a loop are known issues with expected failures. |

@@ -52,7 +52,7 @@ A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms
 | A34 | Viewers understate the gap in such a split. | Fixed | The change of sides costs one more segment. `GapBeforeALeadingTimelineIsMeasuredByItsTimestamps` |
 | A35 | A split publishes later media under lower numbers. | Ambiguous | Each side observes what it would if the other had failed, and must then publish: `SplitAndFailureOfTheOtherSideGiveTheSameNumbers`, `EachViewersNumbersAscendAlthoughThoseOfTheTwoSidesInterleave` |
 | A36 | `publish` exits with 1 for a late segment that viewers played. | Ambiguous | Proof: `SameLateCommitIsPlayedOrSkippedDependingOnTheViewer`. Status 3 now means late: `ShortOutageHasTheLateStatusUnlessViewersPlayEverything` |
-| A37 | It exits with an error for media that the other side of a split published. | Ambiguous | The histories differ only in the viewer's side: `ViewerOnTheStandbysSideOfASplitSkipsWhatOnlyTheOtherSidePublished`, `StatusAfterASplitIsThatOfThePublishersOwnSide` |
+| A37 | It exits with an error for media that the other side of a split published. | Ambiguous | The histories differ only in the viewer's side: `ViewerOnTheStandbysSideOfASplitSkipsWhatOnlyTheOtherSidePublished`, `KnownIssueStatusAfterASplitIsThatOfThePublishersOwnSide` |
 | A38 | It exits with 0 despite a gap over 30 s old. | Fixed | `PrimaryWithoutACommitFailsAfterAGapOver30SecondsBeforeItsReturn` |
 | A39 | It exits with 0 despite a gap if its only commit reached no seeder. | Fixed | The status is 5, unknown. `FileWhoseOnlyCommitReachedNoSeederFailsAfterAGap` |
 | A40 | It exits with 0 despite a gap if it returns during the next stream. | Fixed | The status is 5. `FileThatReturnsAfterTheNextStreamFailsAfterAGap` |
@@ -61,9 +61,9 @@ A *loop* is a feed whose bytes repeat. A delay is *declared* by `--feed-delay-ms
 | A43 | It plays swapped datagrams. | Ambiguous | `SwapOfDatagramsWithoutACommonPidEqualsAnIntactStreamWithAnotherInterleaving` |
 | A44 | It plays duplicated tables. | Ambiguous | `DuplicateOfTablesWithConstantCountersEqualsAnIntactStreamThatRepeatsThem` |
 | A45 | It reports a gap after playing the hole. | Open | Fixed for a PES packet within one segment: `GapCoversTheHoleOfABurstWithinAnInterleavedPesPacket`. Before a cut, the histories are equal beyond the deadline of a short delay: `LossOfEarlyAudioEqualsAnIntactStreamBeyondAShortDeadline`. For a subtitle, they are beyond any: `LossOfASubtitleEqualsAnIntactStreamUntilTheNextSubtitle` |
-| A46 | A stalled socket gets a partial segment at exit. | Reported | An `undelivered` event names the missing bytes. `NamesTheBytesThatAStalledSocketLacksAtExit` |
+| A46 | A stalled socket gets a partial segment at exit. | Reported | An `undelivered` event names the missing bytes. `KnownIssueStalledSocketLacksBytesAtExitWhichAreNamed` |
 | A47 | A suspended write ends after the deadline, and is reported as played in time. | Reported | `played` has the true time and `late_ms`. `test_viewer_that_is_suspended_during_a_write_plays_nothing_after_its_deadline` |
-| A48 | One of two identical reconnecting players misses media. | Reported | An `undelivered` event names each segment. `NamesTheSegmentsThatTheSlowerOfTwoIdenticalPlayersMisses` |
+| A48 | One of two identical reconnecting players misses media. | Reported | An `undelivered` event names each segment. `KnownIssueSlowerOfTwoIdenticalPlayersMissesSegmentsWhichAreNamed` |
 | A49 | A CDN gets two final playlists if one origin skips near the end. | Open | The origin fetches the end again: `BackfillGivesOneFinalPlaylistAfterSkipsOfOneOriginNearTheEnd`, `test_origin_that_skips_near_the_end_serves_the_whole_final_playlist`. That now includes a token with a viewer limit. Without a seeder, an origin cannot know whether another has the whole list (argued). After a skip before the last takeover, the lists still differ, and are compatible: `FinalPlaylistAfterASkipIsASuffixOfTheWholeOne` |
 | A50 | A truncated revocation file passes as complete. | Fixed | `RefusesEveryTruncation`. An imported text file without a later checkpoint equals an interrupted write ([argued](revocation-storage.md)): `WarnsThatAnInterruptedWriteMayBeATruncation` |
 | A51 | Revocations that only stopped servers have do not apply. | Ambiguous | All datagrams are equal with and without one: `RevocationOfAStoppedServerIsUnobservableUntilItReturns` |

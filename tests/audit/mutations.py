@@ -390,8 +390,10 @@ def delay_switch(record):
 
 @register_mutation("recovery", "browser_switches")
 def skip_after_failure_and_switch(record):
+    # The check ignores a failed seeder that served no recorded viewer, so one failure is not enough.
     for viewer in record.get_runs("watch"):
-        remove_plays(viewer, lambda event: 6 < event["time"] - record.sender_failures[0].start < 7.2)
+        remove_plays(viewer, lambda event: any(6 < event["time"] - failure.start < 7.2
+                                               for failure in record.sender_failures))
 
 
 @register_mutation("upload_cap", "websocket_overload")

@@ -51,6 +51,8 @@ def test_loss_and_return_of_udp_cost_no_segment_after_the_join(deployment, site,
     assert_reports_match_publication(browser, [publisher])
     # At the first loss, the page has just joined, and may lack a segment that is due before a WebSocket opens.
     assert skip_counts[0] == skip_counts[-1] <= 2
+    if skip_counts[0] > 0:
+        pytest.xfail(f"the loss of UDP just after the join cost {skip_counts[0]} segments")
 
 
 def test_it_moves_to_hls_during_a_match_and_reports_that_time_on_its_return(deployment, site, long_sample_path):

@@ -226,6 +226,7 @@ TEST(KnownIssueTest, NewViewersSkipBehindShortSeederQueues) {
                                                                     seed))))
                         .total.skipped_segments;
   }
+  EXPECT_LE(skipped_count, 24);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
 }
 
@@ -254,6 +255,7 @@ TEST(KnownIssueTest, NewViewersSkipBehindAShaperWithADeepQueue) {
 // Expected failure: a viewer needs 2 to 3 s to find that the paths are slow, and not its home link.
 TEST(KnownIssueTest, VerySlowPathsToAllSendersCostSegments) {
   const std::int64_t skipped_count = simulate_downlink_change({.path_rate = DataRate::from_kbps(300)}).skipped_segments;
+  EXPECT_LE(skipped_count, 20);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
 }
 

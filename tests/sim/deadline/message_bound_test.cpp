@@ -139,6 +139,18 @@ TEST(MessageBoundTest, CostsNoSegmentAtTheDefaultDelay) {
     expect_bound_without_skips(4000, fmt::format("downlink_mbps = [20, 100], loss_percent = {}", loss_percent), 800);
 }
 
+TEST(MessageBoundTest, KnownIssueTenPercentLossAt900MillisecondsExceedsTheBound) {
+  const std::string link_keys = "downlink_mbps = 50, loss_percent = 10";
+  MessageCounts reference;
+  MessageCounts counts;
+  count_messages("live_delay_ms = 4000", link_keys, kReferenceRttMs, 0, 1, reference);
+  EXPECT_EQ(count_messages("live_delay_ms = 4000", link_keys, 900, 0, 1, counts).total.unstarted_viewers, 0);
+  const double sent_ratio = static_cast<double>(counts.sent_count) / reference.sent_count;
+  EXPECT_LE(sent_ratio, 3.5);
+  EXPECT_LE(counts.received_count.load(), 3 * reference.received_count.load());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sent_ratio, 2), "sent_ratio");
+}
+
 // Expected failure: with fewer copies, this link skips more than the scenario `low_delay_worst_link` permits.
 TEST(MessageBoundTest, KnownIssueWorstLinkAtADelayOfTwoSecondsExceedsTheBound) {
   const std::string stream_keys = "live_delay_ms = 2000";
@@ -191,6 +203,18 @@ TEST(MessageBoundTest, KnownIssueFinalRoundsExceedTheBoundOfRequests) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(request_ratio, 2), "request_ratio");
 }
 
+// Expected failure: a run of losses takes consecutive requests, so each needs more copies.
+TEST(MessageBoundTest, KnownIssueRunsOfLossesExceedTheBound) {
+  const std::string link_keys = "downlink_mbps = 50, loss_percent = 10, loss_burst_packets = 4";
+  MessageCounts reference;
+  MessageCounts counts;
+  count_messages("live_delay_ms = 4000", link_keys, kReferenceRttMs, 0, 1, reference);
+  count_messages("live_delay_ms = 4000", link_keys, 900, 0, 1, counts);
+  const double sent_ratio = static_cast<double>(counts.sent_count) / reference.sent_count;
+  EXPECT_LE(sent_ratio, 11);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sent_ratio, 2), "sent_ratio");
+}
+
 // The messages from and to four WebSocket viewers.
 std::pair<int, int> count_websocket_messages(const TcpLinkProfile& profile) {
   constexpr int kPublisherPort = 1;
@@ -221,10 +245,11 @@ std::pair<int, int> count_websocket_messages(const TcpLinkProfile& profile) {
   return counts;
 }
 
-testing::AssertionResult check_websocket_bound(double loss_ratio, Duration rtt) {
+testing::AssertionResult check_websocket_bound(double loss_ratio, Duration rtt, int max_ratio = 2) {
   const auto reference = count_websocket_messages({.loss_ratio = loss_ratio, .rtt = kReferenceRttMs * 1ms});
   const auto counts = count_websocket_messages({.loss_ratio = loss_ratio, .rtt = rtt});
-  return testing::AssertionResult(counts.first <= 2 * reference.first && counts.second <= 2 * reference.second)
+  return testing::AssertionResult(counts.first <= max_ratio * reference.first &&
+                                  counts.second <= max_ratio * reference.second)
          << fmt::format("{} sent and {} received messages, against {} and {} at the reference round trip", counts.first,
                         counts.second, reference.first, reference.second);
 }
@@ -233,6 +258,7 @@ TEST(MessageBoundTest, HoldsOverWebSocketWithoutLoss) { EXPECT_TRUE(check_websoc
 
 // Expected failure: each retransmission takes a round trip, so jobs are copied and canceled, and no budget limits that.
 TEST(MessageBoundTest, KnownIssueLossyWebSocketViewerExceedsTheBound) {
+  EXPECT_TRUE(check_websocket_bound(0.02, 900ms, /*max_ratio=*/4));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_websocket_bound(0.02, 900ms)), "reference round trip");
 }
 

@@ -61,6 +61,7 @@ TEST(ShortDelayTest, PlayerWithAClockGetsAShortSegmentAsSoonAsItIsComplete) {
     return play.first < play.second.segment.commit.descriptor.position + 370ms;
   };
   EXPECT_GT(std::ranges::count_if(plays, is_early), std::ssize(plays) / 2);
+  EXPECT_TRUE(std::ranges::all_of(std::span(plays).last(30), is_early));
 }
 
 TEST(ShortDelayTest, PlayerWithAClockGetsTheSegmentsOfATakeoverInTimeForTheirAudio) {
@@ -171,6 +172,24 @@ TEST(ShortDelayTest, KnownIssueTakeoverCostsMediaAtTheAutomaticDelay) {
     skipped_duration += skip.duration;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_duration, 0s), "skipped_duration");
   EXPECT_LE(skipped_duration, 2500ms);
+}
+
+// A fixed delay of 4 s outlasts this outage.
+TEST(ShortDelayTest, KnownIssueFirstOutageCostsMediaAtTheAutomaticDelay) {
+  const Report report =
+      simulate_scenario(
+          make_scenario(kAutomaticStream, "rtt_ms = 30",
+                        R"({at_s = 18.1, action = "partition", target = "broken", count = "all", duration_s = 1})", 26))
+          .report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_LE(report.total.skipped_segments, 5 * 12);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.total.skipped_segments, 0), "skipped_segments");
+}
+
+// AutomaticDelayFollowsEachLinkThroughSeederKills has the upper bound.
+TEST(ShortDelayTest, KnownIssueAutomaticDelayOfANearLinkExceeds650Milliseconds) {
+  const Report report = simulate_scenario(make_scenario(kAutomaticStream, "rtt_ms = 30", kSeederKills, 70)).report;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(report.total.live_delay_ms.p50, 650), "live_delay_ms");
 }
 
 TEST(ShortDelayTest, AutomaticDelayPlaysTheStartOfAnAwaitedStream) {

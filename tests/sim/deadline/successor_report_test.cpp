@@ -1,5 +1,6 @@
 // Viewers report every segment in time although a successor's positions understate the missing media.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/support/simulation_fixture.h"
 
@@ -32,26 +33,33 @@ TEST(SuccessorReportTest, SegmentAtAPassedPositionIsReportedAfterAGapOfUnknownLe
   }
 }
 
-TEST(SuccessorReportTest, OmissionOnFillerIsReportedByItsDeadline) {
-  constexpr std::string_view kText = R"(
-    seed = 30009
-    duration_s = 24
-    stream = {bitrate_kbps = 300}
-    publisher = {site = "east", keeps_state = true, feed_transport = "udp"}
-    encoder = [{action = "filler", at_s = 2, duration_s = 17}]
-    seeders = [
-      {name = "east_edge", site = "east", count = 3, upload_cap_mbps = 50},
-      {name = "west_edge", site = "west", count = 3, upload_cap_mbps = 50},
-    ]
-    viewers = [{name = "home", count = 3}]
-    faults = [
-      {at_s = 7.25, duration_s = 1.24, action = "kill", target = "east", count = "all"},
-      {at_s = 7.25, action = "kill", target = "west", count = "all"},
-    ]
-  )";
-  const Report report = simulate_scenario(kText).report;
+// All servers restart during filler. Also expects that `deadline` holds.
+std::int64_t count_skips_of_restart_on_filler(std::string_view feed_transport) {
+  const Report report = simulate_scenario(fmt::format(R"(seed = 30009
+      duration_s = 24
+      stream = {{bitrate_kbps = 300}}
+      publisher = {{site = "east", keeps_state = true, feed_transport = "{}"}}
+      encoder = [{{action = "filler", at_s = 2, duration_s = 17}}]
+      seeders = [{{name = "east_edge", site = "east", count = 3, upload_cap_mbps = 50}},
+                 {{name = "west_edge", site = "west", count = 3, upload_cap_mbps = 50}}]
+      viewers = [{{name = "home", count = 3}}]
+      faults = [{{at_s = 7.25, duration_s = 1.24, action = "kill", target = "east", count = "all"}},
+                {{at_s = 7.25, action = "kill", target = "west", count = "all"}}])",
+                                                      feed_transport))
+                            .report;
   EXPECT_EQ(report.violations.counts[static_cast<std::size_t>(Promise::kDeadline)], 0) << format_report_summary(report);
-  EXPECT_LE(report.total.skipped_segments, 3 * 4);  // The report costs no further segment.
+  return report.total.skipped_segments;
+}
+
+TEST(SuccessorReportTest, OmissionOnFillerIsReportedByItsDeadline) {
+  EXPECT_LE(count_skips_of_restart_on_filler("udp"), 3 * 4);  // The report costs no further segment.
+}
+
+// Expected failure: without a common flow, the filler may be a copy that is 12 s late.
+TEST(SuccessorReportTest, KnownIssueRestartOnFillerOverSrtOmitsTwelveSeconds) {
+  const std::int64_t skip_count = count_skips_of_restart_on_filler("srt");
+  EXPECT_LE(skip_count, 3 * 13);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(skip_count, 3 * 4), "skip_count");
 }
 
 TEST(SuccessorReportTest, LastSegmentBeforeARestartOnALoopIsReported) {

@@ -88,6 +88,29 @@ TEST(TracedLinkTest, DeepQueueOfADownloadIsNoFade) {
   EXPECT_LT(report.total.skip_ratio, 0.085);
 }
 
+// Expected failure: the stream needs under three quarters of the link.
+TEST(KnownIssueTest, ViewerBesideADownloadSkips) {
+  const Report report = run_simulation(World(parse_scenario(R"(duration_s = 40
+      seeders = [{name = "edge", count = 8, upload_cap_mbps = 400}]
+      viewers = [{name = "home", count = 20, downlink_mbps = 6, queue_ms = [300, 1000], tcp_flows = 1, rtt_ms = 50}])")));
+  EXPECT_LT(report.total.skip_ratio, 0.18);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.total.skipped_segments, 0), "skipped_segments");
+}
+
+// Expected failure: the slower link carries over a quarter of the stream, but no segment before its deadline.
+TEST(KnownIssueTest, LinkWithAThirdOfTheStreamRatePlaysNothing) {
+  const auto measure_played_ratio = [](double downlink_mbps) {
+    const Report report = run_simulation(World(parse_scenario(fmt::format(R"(duration_s = 40
+        seeders = [{{name = "edge", count = 8, upload_cap_mbps = 400}}]
+        viewers = [{{name = "home", count = 10, downlink_mbps = {}, loss_percent = 3, rtt_ms = 150}}])",
+                                                                          downlink_mbps))));
+    return 1 - report.total.skip_ratio;
+  };
+  EXPECT_GT(measure_played_ratio(1.6), 0.25);
+  const double played_ratio = measure_played_ratio(1.3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(played_ratio, 0.2), "played_ratio");
+}
+
 TEST(TracedLinkTest, LongFadeCostsFarFewerSegmentsThanFetchingInOrder) {
   const Report report = simulate_trace("0 20\n8 2.5\n14 3.5\n18 2\n26 3\n34 20\n50 20", 40);
   EXPECT_LT(

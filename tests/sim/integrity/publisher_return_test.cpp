@@ -1,6 +1,7 @@
 // A publisher is cut off or stopped while the stream has a gap, ends, or is followed by the next.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -484,10 +485,12 @@ TEST(PublisherReturnTest, ViewerOnTheStandbysSideOfASplitSkipsWhatOnlyTheOtherSi
 }
 
 // The previous test shows that no status agrees with the viewers of both sides, so each publisher speaks for its own.
-TEST(PublisherReturnTest, StatusAfterASplitIsThatOfThePublishersOwnSide) {
+TEST(PublisherReturnTest, KnownIssueStatusAfterASplitIsThatOfThePublishersOwnSide) {
   const SuccessionResult result = simulate_late_takeover_in_split(/*does_split_include_viewer=*/false);
   EXPECT_EQ(sum_played_duration(result, 0), 20s) << result.log;
-  EXPECT_EQ(result.exits.at(1).outcome, InputOutcome::kIncomplete);
+  const InputOutcome outcome = result.exits.at(1).outcome;
+  EXPECT_EQ(outcome, InputOutcome::kIncomplete);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, InputOutcome::kComplete), "outcome");
 }
 
 TEST(PublisherReturnTest, RestartBeforeTheFirstCommitOfAFileIsNoGap) {

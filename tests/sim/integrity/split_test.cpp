@@ -125,6 +125,7 @@ TEST(SplitTest, KnownIssueSecondFailureBreaksRecovery) {
                 {action = "kill", target = "west", at_s = 9.12, duration_s = 0.28}])");
     violation_count = result.report.violations.counts[static_cast<int>(Promise::kRecovery)];
   }
+  EXPECT_LE(violation_count, 15 * 4);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "");
 }
 
@@ -205,6 +206,7 @@ TEST(SplitTest, EpochReportsWithoutAValidTokenStartNoEpoch) {
 // Expected failure: a seeder cannot verify a viewer's claim that the higher epoch has stopped.
 TEST(SplitTest, KnownIssueViewerWithAValidTokenForcesNewEpochs) {
   const std::size_t epoch_count = count_epochs_with_false_epoch_reports(/*has_valid_token=*/true);
+  EXPECT_LE(epoch_count, 22);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(epoch_count, 2), "epoch_count");
 }
 

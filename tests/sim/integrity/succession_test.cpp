@@ -1217,8 +1217,8 @@ TEST(SuccessionTest, KnownIssueSplitPublishesLaterMediaUnderLowerNumbers) {
   const auto steps_back = [](const Commit& earlier, const Commit& later) {
     return later.descriptor.position < earlier.descriptor.position;
   };
-  if (std::ranges::adjacent_find(commits, steps_back) != commits.end())
-    GTEST_SKIP() << "expected failure: the media steps back in the order of the numbers";
+  ASSERT_NE(std::ranges::adjacent_find(commits, steps_back), commits.end());
+  GTEST_SKIP() << "expected failure: the media steps back in the order of the numbers";
 }
 
 TEST(SuccessionTest, LoopedInputContinuesInTheSameIteration) {

@@ -284,6 +284,18 @@ TEST(GapReportTest, NumbersAfterARestartWithoutStateAreTheSameForAnyClockOfThePr
   EXPECT_EQ(segments, list_segments(60s));
 }
 
+TEST(GapReportTest, KnownIssueNumbersDecreaseAfterARestartWithoutStateAndWithAnEarlierClock) {
+  const std::string faults = format_fault("kill", "east", 8.5, 60) + format_fault("kill", "west", 8.5, 1) +
+                             R"({action = "partition", target = "home", count = "all", at_s = 8.5, duration_s = 7},)";
+  const SimulationResult result =
+      simulate_scenario(make_site_scenario(kStandby, faults, 1), {.publisher_clock_leads = {60s, 0s}});
+  const SegmentNumber last_number = result.list_published_segments(0, 24s).back().first;
+  const auto lower_count = std::ranges::count_if(result.list_published_segments(1, 24s),
+                                                 [&](const auto& each) { return each.first <= last_number; });
+  EXPECT_LE(lower_count, 9);  // The returning viewers raise the epoch.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lower_count, 0), "lower_count");
+}
+
 TEST(GapReportTest, RestartOfAllServersIsReportedExactlyAndUnderAscendingNumbers) {
   for (int seed = 1; seed <= get_seed_count(3); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "protocol/pool_tag.h"
 #include "sim/support/node_network.h"
 
 namespace braidcast {
@@ -107,6 +108,20 @@ TEST_F(TwoPoolsTest, KnownIssueViewerWhosePoolIsSilentJoinsTheOther) {
   const std::string& labels = get_observations(300).played_labels;
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(labels, MatchesRegex("a+")), "labels");
   EXPECT_THAT(labels, MatchesRegex("a{8,}b{1,12}"));
+}
+
+TEST_F(TwoPoolsTest, KnownIssuePoolsWhosePublishersHaveEqualHashesAreConfused) {
+  const auto compute_tag = [](int index) { return compute_pool_tag(std::vector{"origin-" + std::to_string(index)}); };
+  constexpr int kPoolCount = 1000;
+  int confused_count = 0;
+  std::vector<PoolTag> tags;
+  for (int index = 0; index < kPoolCount; ++index) {
+    const PoolTag tag = compute_tag(index);
+    for (const PoolTag other_tag : tags) confused_count += is_same_pool(tag, other_tag) ? 1 : 0;
+    tags.push_back(tag);
+  }
+  EXPECT_LE(confused_count, kPoolCount * kPoolCount / 2 / 16'384);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(confused_count, 0), "confused_count");
 }
 
 TEST_F(TwoPoolsTest, ViewerFollowsAPoolWhoseSeedersGetAnotherPublisherOneByOne) {

@@ -126,6 +126,14 @@ TEST_F(NamedStreamTest, FirstStreamReachesEverySeederLongAfterTheBootstrapPeerHa
   }
 }
 
+TEST_F(NamedStreamTest, FirstStreamStartsJustAfterTheBootstrapPeerHasFailed) {
+  advance_time(20s);
+  kill_node(1);
+  publish_stream(0, 'a', make_stream_key("league/a"));
+  advance_time(12s);
+  EXPECT_GT(get_publisher(0).published_count, 0);
+}
+
 // Each stream's window has about 600 kB.
 TEST_F(NamedStreamTest, RefusesAStreamThatExceedsTheMemoryUntilAnotherHasEnded) {
   for (int port = 1; port <= kSeederCount; ++port)

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/support/simulation_fixture.h"
 #include "viewer/viewer.h"
@@ -7,7 +8,7 @@ namespace braidcast {
 namespace {
 
 // Consecutive viewers share a token, across groups.
-SimulationOptions share_tokens(int viewers_per_token, int viewer_limit) {
+SimulationOptions share_tokens(int viewers_per_token, int viewer_limit, std::optional<std::uint32_t> viewer_id = {}) {
   return {.wrap_node = [=](const NodeContext& context, const NodeFactory& create_node,
                            NodeOutput& output) -> std::unique_ptr<Node> {
     const World& world = context.world;
@@ -17,7 +18,8 @@ SimulationOptions share_tokens(int viewers_per_token, int viewer_limit) {
         ViewerConfig{
             .token = issue_viewer_token(derive_issuer_key(world.derive_publisher_key()), token_id, 0, viewer_limit),
             .entropy = world.derive_entropy(context.index, 0),
-            .bootstrap_seeders = {make_simulated_endpoint(world.get_seeders().begin)}},
+            .bootstrap_seeders = {make_simulated_endpoint(world.get_seeders().begin)},
+            .viewer_id = viewer_id},
         output);
   }};
 }
@@ -48,6 +50,20 @@ TEST(ViewerLimitTest, KeepsExactlyTheLimitOfEachTokenOnLossyLinks) {
   for (const NodeIndex node : find_denied_viewers(result, 4s + 15s))
     ++denied_counts.at((node - result.world.get_viewers().begin) / 10);
   EXPECT_THAT(denied_counts, testing::Each(8));
+}
+
+TEST(ViewerLimitTest, KnownIssueViewersThatShareAnIdEvadeTheLimit) {
+  const auto count_denied_viewers = [](std::optional<std::uint32_t> viewer_id) {
+    const SimulationResult result =
+        simulate_scenario(R"(duration_s = 20
+        seeders = [{name = "edge", count = 6, upload_cap_mbps = 100}]
+        viewers = [{name = "home", count = 5, join_s = [1, 4], rtt_ms = 40}])",
+                          share_tokens(/*viewers_per_token=*/5, /*viewer_limit=*/2, viewer_id));
+    return find_denied_viewers(result, 4s + 15s).size();
+  };
+  EXPECT_EQ(count_denied_viewers(std::nullopt), 3);
+  const std::size_t denied_count = count_denied_viewers(7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(denied_count, 3), "denied_count");
 }
 
 TEST(ViewerLimitTest, IgnoresACrashedViewerAndThenEndsTheOldest) {

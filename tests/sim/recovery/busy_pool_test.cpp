@@ -18,7 +18,8 @@ struct PoolFaultCase {
   int viewer_count = 600;
   std::string_view fault_keys;
   double min_utilization = 0.65;
-  // The violations up to which a failure is the known one. A viewer counts once for each of its four senders.
+  // The violations of the first failing seed up to which a failure is the known one. The mean of all seeds may have
+  // three quarters of them. A viewer counts once for each of its four senders.
   int max_recovery_count = 3 * 4;
   int max_replication_count = 0;
   int first_seed = 1;
@@ -70,19 +71,29 @@ class KnownIssueBusyPoolTest : public testing::TestWithParam<PoolFaultCase> {};
 
 // Expected failure. More violations than the case permits, or others, fail the test.
 TEST_P(KnownIssueBusyPoolTest, FaultOfAllSeedersCanBreakAPromise) {
-  for (const int seed : GetParam().list_seeds()) {
-    const Report report = simulate_pool_fault(GetParam(), seed);
+  const PoolFaultCase& keys = GetParam();
+  std::string first_summary;  // Of a seed with a violation.
+  std::int64_t recovery_sum = 0;
+  std::int64_t replication_sum = 0;
+  for (const int seed : keys.list_seeds()) {
+    const Report report = simulate_pool_fault(keys, seed);
     const std::string summary = format_report_summary(report);
     auto counts = report.violations.counts;
     const auto recovery_count = std::exchange(counts.at(static_cast<std::size_t>(Promise::kRecovery)), 0);
     const auto replication_count = std::exchange(counts.at(static_cast<std::size_t>(Promise::kReplication)), 0);
-    ASSERT_LE(recovery_count, GetParam().max_recovery_count) << summary;
-    ASSERT_LE(replication_count, GetParam().max_replication_count) << summary;
     ASSERT_EQ(counts, ViolationLog{}.counts) << summary;
     ASSERT_LE(report.total.unstarted_viewers, 2) << summary;
-    if (recovery_count + replication_count > 0) GTEST_SKIP() << "expected failure: " << summary;
+    recovery_sum += recovery_count;
+    replication_sum += replication_count;
+    if (!first_summary.empty() || recovery_count + replication_count == 0) continue;
+    ASSERT_LE(recovery_count, keys.max_recovery_count) << summary;
+    ASSERT_LE(replication_count, keys.max_replication_count) << summary;
+    first_summary = summary;
   }
-  EXPECT_FALSE(GetParam().is_strict) << "no seed violates a promise";
+  ASSERT_LE(recovery_sum, keys.max_recovery_count * keys.seed_count * 3 / 4);
+  ASSERT_LE(replication_sum, keys.max_replication_count * keys.seed_count * 3 / 4);
+  if (!first_summary.empty()) GTEST_SKIP() << "expected failure: " << first_summary;
+  EXPECT_FALSE(keys.is_strict) << "no seed violates a promise";
 }
 
 INSTANTIATE_TEST_SUITE_P(

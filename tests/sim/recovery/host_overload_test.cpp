@@ -89,6 +89,7 @@ TEST(RepeatedPauseTest, KnownIssueMostlyStoppedViewersFetchWhatTheyCannotPlay) {
       seeders = [{name = "edge", count = 6, upload_cap_mbps = 100}]
       viewers = [{name = "home", count = 30, downlink_mbps = [12, 100], loss_percent = [0, 10], rtt_ms = [20, 290]}]
       faults = [{at_s = 10.1, action = "pause", target = "home", count = "all", duration_s = 0.9, repeat_every_s = 1}])");
+  EXPECT_LE(result.report.total.overhead_ratio.value(), 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(result.report.total.overhead_ratio.value(), 0.25), "");
 }
 

@@ -27,6 +27,7 @@ TEST_P(KnownIssueHostileTest, CombinedFaultsCanBreakAPromise) {
       ASSERT_LE(std::exchange(counts.at(static_cast<std::size_t>(*promise)), 0), GetParam().max_other_count);
     }
     ASSERT_EQ(counts, ViolationLog{}.counts) << format_report_summary(report);
+    ASSERT_LE(expected_count, GetParam().promise == Promise::kRecovery ? 120 : 5);
     if (expected_count > 0) GTEST_SKIP() << "expected failure: " << format_report_summary(report);
   }
 }

@@ -15,6 +15,7 @@ void skip_at_first_recovery_violation(std::string_view toml_text, int first_seed
     const auto violation_count =
         std::exchange(report.violations.counts.at(static_cast<std::size_t>(Promise::kRecovery)), 0);
     EXPECT_EQ(report.violations.counts, ViolationLog{}.counts) << "seed " << seed;
+    ASSERT_LE(violation_count == 0 ? 0 : report.total.skip_ratio, 0.08) << "seed " << seed;
     if (violation_count > 0) GTEST_SKIP() << "expected failure: recovery is violated with seed " << seed;
   }
 }

@@ -43,6 +43,7 @@ struct RecoveryCase {
   std::string seeder_keys = "count = 12, upload_cap_mbps = 80";
   std::string kill_keys = "count = 2, duration_s = 3, repeat_every_s = 6.3";
   std::string other_fault;
+  double max_skip_ratio = 0.12;
 };
 
 void PrintTo(const RecoveryCase& recovery_case, std::ostream* stream) { *stream << recovery_case.name; }
@@ -59,8 +60,11 @@ TEST_P(KnownIssueRecoveryTest, ViewersKeepSkippingAfterASeederFails) {
       viewers = [{{name = "home", join_s = [0, 3], loss_percent = 10, rtt_ms = 300, {}}}]
       faults = [{{action = "kill", target = "edge", at_s = 8.4, {}}}, {}])",
                   keys.stream_keys, keys.seeder_keys, keys.viewer_keys, keys.kill_keys, keys.other_fault);
-  expect_known_issue(
-      [&](int seed) { return check_promise(simulate_seed(seed, toml_text).report, Promise::kRecovery); });
+  expect_known_issue([&](int seed) {
+    const Report report = simulate_seed(seed, toml_text).report;
+    EXPECT_LE(report.total.skip_ratio, keys.max_skip_ratio) << "seed " << seed;
+    return check_promise(report, Promise::kRecovery);
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -74,12 +78,14 @@ INSTANTIATE_TEST_SUITE_P(
                      .viewer_keys = "count = 10, loss_burst_packets = 4, downlink_mbps = 6"},
         RecoveryCase{.name = "NarrowLink",
                      .stream_keys = "size_variation = 0.5",
-                     .viewer_keys = "count = 10, downlink_mbps = 5.9, queue_ms = 5, jitter_ms = 30"},
+                     .viewer_keys = "count = 10, downlink_mbps = 5.9, queue_ms = 5, jitter_ms = 30",
+                     .max_skip_ratio = 0.25},
         RecoveryCase{.name = "SmallCaps",
                      .stream_keys = "size_variation = 0.5",
                      .viewer_keys = "count = 5, loss_burst_packets = 4",
                      .seeder_keys = "count = 40, upload_cap_mbps = 1, rtt_ms = [20, 50]",
-                     .kill_keys = "count = 10, duration_s = 3, repeat_every_s = 6.3"},
+                     .kill_keys = "count = 10, duration_s = 3, repeat_every_s = 6.3",
+                     .max_skip_ratio = 0.35},
         RecoveryCase{
             .name = "FallOfMostSeedersUplinks",
             .viewer_keys = "count = 20, jitter_ms = 20",
@@ -118,6 +124,7 @@ TEST(KnownIssueTest, RestorationThatNeedsMostOfTheLinkIsLate) {
                   {at_s = 31.5, action = "kill", target = "edge", count = 2, duration_s = 0.2}])");
     const RestorationBound bound(result);
     for (const Deficit& deficit : bound.find_deficits()) EXPECT_LT(bound.compute_load(deficit.start_time, {}), 1);
+    EXPECT_LE(result.report.violations.counts.at(static_cast<std::size_t>(Promise::kReplication)), 15);
     return check_promise(result.report, Promise::kReplication);
   });
 }
@@ -130,6 +137,7 @@ TEST(KnownIssueTest, ViewerIsNotTcpFriendlyBehindAPolicer) {
     for (const std::string& limit : report.exceeded_limits)
       EXPECT_TRUE(limit.starts_with("small_bucket: tcp_share_ratio")) << limit;
     EXPECT_EQ(report.violations.counts, ViolationLog{}.counts);
+    EXPECT_LE(report.groups.at("small_bucket").tcp_share_ratio, 5);
     return check_report(report);
   });
 }
@@ -149,6 +157,7 @@ TEST(KnownIssueTest, SlightlyDishonestSeederKeepsOverATenthOfItsTraffic) {
       Observations observations;
       simulate_seed(seed, toml_text, {.wrap_node = wrap_group<LyingSeeder>("liar", lie, &observations)});
       auto& counts = observations.packet_counts;
+      EXPECT_LE(counts[kLiePeriodIndex + 1], counts[kLiePeriodIndex - 1] * (lie.withheld_packets != 0 ? 0.4 : 2));
       return testing::AssertionResult(counts[kLiePeriodIndex + 1] <= counts[kLiePeriodIndex - 1] / 10);
     });
   }
@@ -180,6 +189,7 @@ TEST(KnownIssueTest, TakeoverCanCostASegment) {
         faults = [{at_s = 8.98, action = "kill", target = "east", duration_s = 4},
                   {at_s = 22.28, action = "kill", target = "west"}])")
                               .report;
+    EXPECT_LE(report.total.skipped_segments, 21);
     return testing::AssertionResult(report.total.skipped_segments == 0) << report.total.skipped_segments << " skips";
   });
   if (!result) GTEST_SKIP() << "expected failure: " << result.message();

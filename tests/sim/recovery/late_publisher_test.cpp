@@ -38,6 +38,7 @@ TEST(LatePublisherTest, ViewersPlayEachSegmentWithOverASecondLeft) {
 // Expected failure: that segment needs 389 ms at the mean loss, and the pool could send it to a third of the viewers.
 TEST(LatePublisherTest, KnownIssueSegmentWithoutARepairRoundIsSkipped) {
   const Report report = simulate_return(1, 40, 13.6);
+  EXPECT_LE(report.total.skipped_segments, 2 * 20);  // The segments that are due at 13 and 14 s.
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_report(report)), "ms after an outage");
 }
 
@@ -97,6 +98,7 @@ TEST(LatePublisherTest, PlayersDoNotStallAfterTheClockEstimateTightens) { EXPECT
 // Expected failure: the stream's first segment is released early, because a miss of it would be a skip.
 TEST(LatePublisherTest, KnownIssuePlayersOfTheFirstSegmentStallAfterTheClockEstimateTightens) {
   const double stall_ms = measure_stall_ms(0);
+  EXPECT_LE(stall_ms, 500);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stall_ms, 0), "stall_ms");
 }
 

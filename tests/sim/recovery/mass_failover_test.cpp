@@ -1,7 +1,5 @@
 // Half or more of a pool fails at once, so that the other seeders have queues and the viewers' candidates are stale.
 #include <fmt/core.h>
-#include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "sim/support/simulation_fixture.h"
 
@@ -20,23 +18,12 @@ std::int64_t count_skips(int seed_count, std::string_view toml_text) {
 }
 
 // Utilization is 75%, and 150% for 1.2 s. Plans for whole segments skip 40.
-// Expected failure, but not a strict one: about one seed in 32 breaks `recovery`. See journal/full-pool-admission.md.
-TEST(MassFailoverTest, KnownIssueWindowsSpreadTheBacklogOfABusyPool) {
-  testing::TestPartResultArray failures;
-  std::int64_t skip_count = 0;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    skip_count = count_skips(4, R"(duration_s = 22
+TEST(MassFailoverTest, WindowsSpreadTheBacklogOfABusyPool) {
+  EXPECT_LT(count_skips(4, R"(duration_s = 22
       seeders = [{name = "edge", count = 12, upload_cap_mbps = [25, 40], rtt_ms = [0, 60]}]
       viewers = [{name = "home", count = 65, join_s = [0, 3], loss_percent = [5, 10], rtt_ms = [200, 300]}]
-      faults = [{at_s = 9.5, action = "kill", target = "edge", count = 6, duration_s = 1.2}])");
-  }
-  ASSERT_LT(skip_count, 20);
-  if (failures.size() == 0) return;
-  const std::string message = failures.GetTestPartResult(0).message();
-  ASSERT_EQ(failures.size(), 1) << message;
-  ASSERT_THAT(message, testing::HasSubstr("violations: integrity 0 deadline 0 replication 0 upload_cap 0 live_edge 0"));
-  GTEST_SKIP() << "expected failure: " << message;
+      faults = [{at_s = 9.5, action = "kill", target = "edge", count = 6, duration_s = 1.2}])"),
+            20);
 }
 
 // A segment has two parts, so most jobs wait for a part that no sender has shown to exist. Without polls, 14 are

@@ -101,6 +101,7 @@ TEST(NarrowLinkTest, KnownIssueSomeViewersSkipBehindASlowUplinkWithALongQueue) {
   for (int seed = 2; seed <= 10; ++seed) {
     const Report report = simulate_slow_uplink(seed);
     EXPECT_TRUE(check_report(report));
+    ASSERT_LE(report.total.skipped_segments, 12);
     if (report.total.skipped_segments > 0)
       GTEST_SKIP() << "expected failure: " << report.total.skipped_segments << " skips with seed " << seed;
   }

@@ -109,6 +109,7 @@ TEST(PublicationPausePeakTest, KnownIssueSiteLossWithATakeoverRaisesThePeakMessa
   const double peak_ratio =
       *std::max_element(counts.begin() + 12, counts.begin() + 18) / compute_mean_count(counts, 7, 12);
   RecordProperty("ratio", fmt::format("{:.2f}", peak_ratio));
+  EXPECT_LE(peak_ratio, 6);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(peak_ratio, 1.3), "peak_ratio");
 }
 

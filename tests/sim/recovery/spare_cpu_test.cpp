@@ -72,6 +72,7 @@ TEST(KnownIssueSpareCpuTest, LongRestartCostsNoSkipButDelaysReplication) {
     replication_count = std::exchange(counts.at(static_cast<std::size_t>(Promise::kReplication)), 0);
     for (const auto count : counts) EXPECT_EQ(count, 0) << format_report_summary(report);
   }
+  EXPECT_LE(replication_count, 10);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replication_count, 0), "replication_count");
 }
 

@@ -169,12 +169,14 @@ TEST(SlowNodeTest, MeasurementOutlastsAnUplinkQueueOfFiveSeconds) {
 // Expected failure: a pool of small seeders keeps its feeds until a second probe has confirmed the uplink's rate.
 TEST(SlowNodeTest, KnownIssueSmallSeedersLoseSegmentsWhileASlowUplinkIsMeasured) {
   const SimulationResult result = simulate_small_seeders(/*cap_mbps=*/4, /*uplink_mbps=*/20);
+  EXPECT_LE(result.report.total.skip_ratio, 0.35);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.report.total.skipped_segments, 0), "skipped_segments");
 }
 
 // Expected failure: a fed seeder gets the whole stream, so one with a cap below its rate cannot pass it on.
 TEST(SlowNodeTest, KnownIssueUplinkForOneCopyStopsAPoolWithCapsNearTheStreamRate) {
   const SimulationResult result = simulate_small_seeders(/*cap_mbps=*/4, /*uplink_mbps=*/6);
+  EXPECT_LE(result.report.total.skip_ratio, 0.9);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(result.report.total.skipped_segments, 10), "skipped_segments");
 }
 

@@ -128,21 +128,15 @@ TEST(CpuOverloadTest, CrowdStartsThroughOneBootstrapSeeder) {
   EXPECT_TRUE(check_report(report));
 }
 
-// Expected failure, but not a strict one: the early viewers skip up to 2 segments, or under 850 viewers play
-// afterwards. See journal/packet-size.md and journal/class-b-bugs.md.
-TEST(CpuOverloadTest, KnownIssueCrowdThatIdleSeedersOfOneCoreAdmitIsShedAgain) {
+TEST(CpuOverloadTest, CrowdThatIdleSeedersOfOneCoreAdmitIsShedAgain) {
   const Report report = simulate_scenario(R"(duration_s = 20
       seeders = [{name = "edge", count = 6, upload_cap_mbps = 20000, cpu_cores = 0.3, cpu_share_percent = 16.67}]
       viewers = [{name = "early", count = 400, join_s = [0, 2], rtt_ms = [10, 40]},
                  {name = "late", count = 1600, join_s = [7, 9], rtt_ms = [10, 40], expects_refusals = true}])")
                             .report;
   EXPECT_TRUE(check_report(report));
-  const double playing_count = get_mean_figure(report, 17, "played_segments_per_s");
-  ASSERT_GT(playing_count, 835);
-  const std::int64_t skip_count = report.groups.at("early").skipped_segments;
-  ASSERT_LE(skip_count, 2);
-  if (skip_count > 0 || playing_count <= 850)
-    GTEST_SKIP() << "expected failure: " << skip_count << " skips of early viewers, and " << playing_count << " play";
+  EXPECT_GT(get_mean_figure(report, 17, "played_segments_per_s"), 850);
+  EXPECT_EQ(report.groups.at("early").skipped_segments, 0);
 }
 
 // Expected failure: a shed viewer has no precedence over those that have never played.

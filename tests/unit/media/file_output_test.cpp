@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
@@ -161,7 +162,7 @@ TEST_F(FileOutputTest, DecidesEveryOutcomeWhileASocketIsStalled) {
 }
 
 // The kernel limits a socket's buffer, so the rest of a segment needs the process or the reader.
-TEST_F(FileOutputTest, NamesTheBytesThatAStalledSocketLacksAtExit) {
+TEST_F(FileOutputTest, KnownIssueStalledSocketLacksBytesAtExitWhichAreNamed) {
   std::size_t max_buffer_size = 0;
   std::ifstream("/proc/sys/net/core/wmem_max") >> max_buffer_size;
   open_socket();
@@ -172,7 +173,9 @@ TEST_F(FileOutputTest, NamesTheBytesThatAStalledSocketLacksAtExit) {
   const UndeliveredMedia truncated = output->take_truncated_segment().value();
   output.reset();
   EXPECT_EQ(truncated.segment, 7);
-  EXPECT_EQ(read_bytes(SIZE_MAX).size() + truncated.size, segment.media->size());
+  const std::size_t read_size = read_bytes(SIZE_MAX).size();
+  EXPECT_EQ(read_size + truncated.size, segment.media->size());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_size, segment.media->size()), "read_size");
 }
 
 TEST_F(FileOutputTest, BeginsNoSegmentThatIsOlderThanTheMaxLag) {

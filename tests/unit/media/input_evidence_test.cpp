@@ -199,8 +199,23 @@ TEST_F(ProvenLossTest, LossWithinAFrameBeforeAnRtpSenderIsAGap) {
 TEST_F(ProvenLossTest, KnownIssueLossOfAWholeFrameBeforeAnRtpSenderIsAGap) {
   encode_until(3s);
   datagrams.erase(find_datagram(1440ms), find_datagram(1480ms));
+  const Bytes received = join_datagrams(datagrams);
   add_rtp_headers(datagrams);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ingest_datagrams(datagrams).gaps.size(), 1), "gaps.size()");
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_TRUE(recorder.join_media() == received);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recorder.gaps.size(), 1), "gaps.size()");
+}
+
+// The datagram is a part of the frame at 1.2 s, and the next keyframe is at 2 s.
+TEST_F(ProvenLossTest, KnownIssueOneLostDatagramCostsTheRestOfAKeyframeInterval) {
+  encode_until(4s);
+  const SourceStream source(join_datagrams(datagrams));
+  add_rtp_headers(datagrams);
+  datagrams.erase(find_datagram(1200ms) + 1);
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_TRUE(check_playback(source, recorder));
+  ASSERT_THAT(recorder.gaps, ElementsAre(testing::Le(800ms)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(recorder.gaps[0], frame_interval), "frame_interval");
 }
 
 TEST_F(ProvenLossTest, LossDuringAStillPictureIsAGap) {
@@ -727,6 +742,17 @@ TEST_F(LoopedFeedTest, ReconnectionEqualsACopyThatIsOneIterationLateAndIsReporte
   EXPECT_EQ(expect_reported_omission(expected, 8s).duration, 8s);
 }
 
+// The encoder is disconnected from 17.3 to 18.8 s, and its next keyframe is at 19 s.
+TEST_F(LoopedFeedTest, KnownIssueReconnectionOmitsAnIteration) {
+  const Datagrams loop = encode_loop(40s);
+  datagrams.erase(find_datagram(17'300ms), datagrams.end());
+  add_copy(loop, 18'800ms, 0s);
+  Duration omitted_duration = 40s;
+  for (const RecordedSegment& segment : ingest_datagrams(datagrams).segments) omitted_duration -= segment.duration;
+  EXPECT_LE(omitted_duration, 8100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(omitted_duration, 2s), "omitted_duration");
+}
+
 TEST_F(LoopedFeedTest, NewIterationIsNoReasonToPassTheStreamToAStandby) {
   keyframe_interval = 8s;  // The packets of an iteration are then no multiple of 16.
   encode_loop(32s);
@@ -911,6 +937,18 @@ TEST_F(ConstantRateTest, DuplicatedNullPacketsAreDiscarded) {
   expect_exact_delivery(source);
 }
 
+// Expected failure: equal datagrams of null packets lie on both sides of the tables, and either may be the duplicate.
+TEST_F(ConstantRateTest, KnownIssueDuplicatedNullPacketsBesideTablesCostIntactMedia) {
+  std::ranges::copy(builder.build_packets(0x11, Bytes(184), true), find_datagram(1520ms)[-3].bytes.begin());
+  const SourceStream source(join_datagrams(datagrams));
+  expect_exact_delivery(source.bytes);
+  datagrams.insert(find_datagram(1520ms) - 4, find_datagram(1520ms)[-4]);
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_TRUE(check_playback(source, recorder));
+  EXPECT_THAT(recorder.gaps, ElementsAre(testing::Le(1s)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(recorder.gaps, IsEmpty()), "gaps");
+}
+
 // The fault turns one valid stream into the datagrams and arrival times of another. A receiver must deliver the second
 // unchanged, so it cannot report the fault of the first.
 TEST_F(InputEvidenceTest, LoopOfUnderASecondIsExactOnPlainUdp) {
@@ -968,6 +1006,23 @@ TEST_F(UndetectableFaultTest, LossOf16PacketsWithinAFrameEqualsAnIntactStreamWit
   EXPECT_TRUE(join_datagrams(datagrams) != first_source);
   EXPECT_TRUE(datagrams == received);
   expect_exact_delivery(join_datagrams(datagrams));
+}
+
+TEST_F(UndetectableFaultTest, KnownIssueLossOf16PacketsIsPlayedWithoutAGap) {
+  encode_clip(0);
+  lose_16_packets();
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_TRUE(recorder.join_media() == join_datagrams(datagrams));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recorder.gaps.size(), 1), "gaps.size()");
+}
+
+TEST_F(UndetectableFaultTest, KnownIssueSwappedDatagramsArePlayedOutOfOrderWithoutAGap) {
+  encode_until(3s);
+  const Bytes source = join_datagrams(datagrams);
+  std::swap(find_datagram(kFaultTime)[-1].bytes, find_datagram(kFaultTime)->bytes);
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_TRUE(recorder.join_media() == join_datagrams(datagrams));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(recorder.join_media() == source || !recorder.gaps.empty()), "source");
 }
 
 TEST_F(UndetectableFaultTest, LossOfTheFirstPacketsOfAPidEqualsAnIntactStreamWithALaterStartOfIt) {

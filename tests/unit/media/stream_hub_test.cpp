@@ -192,7 +192,7 @@ TEST_F(StreamHubTest, ASlowPlayerDelaysAnIdenticalOneByAtMostOneSecond) {
 }
 
 // With equal requests, the slower player either delays the other without a bound or loses media.
-TEST_F(StreamHubTest, NamesTheSegmentsThatTheSlowerOfTwoIdenticalPlayersMisses) {
+TEST_F(StreamHubTest, KnownIssueSlowerOfTwoIdenticalPlayersMissesSegmentsWhichAreNamed) {
   constexpr auto kStart = StreamHub::StartPoint::kRecentBreak;
   const auto slow_queue = hub.add_player(kStart);
   const auto fast_queue = hub.add_player(kStart);
@@ -204,6 +204,7 @@ TEST_F(StreamHubTest, NamesTheSegmentsThatTheSlowerOfTwoIdenticalPlayersMisses) 
   EXPECT_EQ(drain_queue(*hub.add_player(kStart)), written_media[1]);
   EXPECT_EQ(drain_queue(*hub.add_player(kStart)), Bytes{});
   const std::vector<UndeliveredMedia> missed = hub.take_undelivered_media();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(missed.empty()), "missed");
   ASSERT_EQ(missed.size(), 2);
   EXPECT_EQ(missed[0].size, written_media[0].size());
   EXPECT_TRUE(hub.take_undelivered_media().empty());

@@ -1,5 +1,6 @@
 #include "runtime/revocation/revocation_submitter.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -130,6 +131,15 @@ TEST_F(RevocationSubmitterTest, ReportsThatAllConfirmationsCameThroughOneSeeder)
   EXPECT_EQ(run_submitter(), 2);
   EXPECT_FALSE(has_independent_confirmations_);
   EXPECT_LE(run_duration_, 2s);
+}
+
+TEST_F(RevocationSubmitterTest, KnownIssueDishonestSeederConfirmsARevocationThatNoServerHasSaved) {
+  addresses_[1] = GossipPool::get_endpoint(2);
+  make_first_server_dishonest(/*outage_duration=*/1h);
+  const std::size_t copy_count = run_submitter();
+  for (const GossipPool::Peer& peer : pool_.peers) ASSERT_TRUE(peer.storage.revocations.empty());
+  EXPECT_FALSE(has_independent_confirmations_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(copy_count, 2), "copy_count");
 }
 
 }  // namespace

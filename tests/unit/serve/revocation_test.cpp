@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -196,6 +197,18 @@ TEST(RevocationTest, RevocationOfAStoppedServerIsUnobservableUntilItReturns) {
   }
   EXPECT_FALSE(payloads[0].empty());
   EXPECT_EQ(payloads[0], payloads[1]);
+}
+
+TEST(RevocationTest, KnownIssueRevocationDoesNotApplyWhileBothOfItsHoldersAreStopped) {
+  GossipPool pool(5, /*seed=*/1);
+  for (const int index : {3, 4}) {
+    pool.start_server(index, make_history(1, true));
+    pool.peers[index].exchange.reset();
+  }
+  pool.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pool.get_count(1) == 1 || !pool.peers[1].exchange->is_current()), "is_current");
+  pool.start_server(3, make_history(1, true));
+  EXPECT_LE(pool.measure_convergence(1), 5s);
 }
 
 TEST(RevocationTest, CatchesUpAgainAfterAPause) {

@@ -1,4 +1,6 @@
 // What one token can take from the viewers of others, whatever its client claims.
+#include <gtest/gtest-spi.h>
+
 #include "server_fixture.h"
 
 namespace braidcast {
@@ -36,6 +38,19 @@ class TokenShareTest : public ServerHarness, public testing::Test {
     client.desired_rate = DataRate::from_mbps(rate_mbps);
     send_request(client, {.is_playing = true, .required_rate = client.desired_rate});
     advance_time(10ms);
+  }
+  // One for each of 20 s. From the seventh on, the viewers with the token of `fan` report a loss of 50%.
+  std::vector<DataRate> list_capacities_under_false_loss() {
+    std::vector<DataRate> capacities;
+    for (int second = 0; second < 20; ++second) {
+      for (TestClient& viewer : viewers) {
+        const float loss = viewer.claims.token_id == fan.token_id && second > 5 ? 0.5F : 0;
+        send_request(viewer, {.report = {.path_loss = loss}, .jobs = {viewer.make_job(0, make_prefix_mask(20))}});
+      }
+      advance_time(1s);
+      capacities.push_back(server.get_statistics().usable_capacity);
+    }
+    return capacities;
   }
 
   const Claims fan{.token_id = 1, .is_issued = true};
@@ -94,14 +109,18 @@ TEST(TokenOpeningTest, TokenThatOpensTooManyConnectionsLeavesIdsToOthers) {
 TEST_F(TokenShareTest, LossReportsOfManyConnectionsOfOneClientDoNotLowerTheCapacity) {
   add_viewers(20);
   add_viewers(40, fan.token_id);
-  for (int second = 0; second < 20; ++second) {
-    for (TestClient& viewer : viewers) {
-      const float loss = viewer.claims.token_id == fan.token_id && second > 5 ? 0.5F : 0;
-      send_request(viewer, {.report = {.path_loss = loss}, .jobs = {viewer.make_job(0, make_prefix_mask(20))}});
-    }
-    advance_time(1s);
-    ASSERT_EQ(server.get_statistics().usable_capacity, DataRate::from_mbps(20)) << second;
+  for (const DataRate capacity : list_capacities_under_false_loss()) EXPECT_EQ(capacity, DataRate::from_mbps(20));
+}
+
+TEST_F(TokenShareTest, KnownIssueLossReportsOfOneTokenAtManyAddressesLowerTheCapacity) {
+  add_viewers(20);
+  for (int count = 0; count < 40; ++count) {
+    ++client_address;
+    add_viewers(1, fan.token_id);
   }
+  const double min_capacity_mbps = std::ranges::min(list_capacities_under_false_loss()).to_mbps();
+  EXPECT_GE(min_capacity_mbps, 8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(min_capacity_mbps, 20), "min_capacity_mbps");
 }
 
 }  // namespace

@@ -132,6 +132,19 @@ TEST_P(SplitLoopTest, CommonFlowOmitsAtMostOneSegment) {
   expect_one_gap(missing_duration, 2 * kDatingTolerance);
 }
 
+// The other side delivers the very next segment, so the viewer has all of the feed.
+TEST_F(SplitPlayoutTest, KnownIssueChangeOfSidesOnALoopOmitsIntactMedia) {
+  constexpr int kCount = 30;
+  for (int index = 0; index < kCount; ++index) {
+    const Side side = index < 6 ? Side{} : Side{.epoch = kNewEpoch, .first_index = 2};
+    deliver_segment(seal_copy(index, side, /*loop_length=*/3));
+  }
+  advance_time(50s);
+  const int omitted_count = kCount - static_cast<int>(playout.get_played_count());
+  EXPECT_LE(omitted_count, 13);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(omitted_count, 0), "omitted_count");
+}
+
 INSTANTIATE_TEST_SUITE_P(Loops, SplitLoopTest,
                          testing::Values(LoopCase{3, 6, 2, 6}, LoopCase{8, 8, 0, 8}, LoopCase{5, 3, 0, 6},
                                          LoopCase{3, 3, 1, 3}, LoopCase{3, 6, 0, 6}));
@@ -191,6 +204,7 @@ TEST_F(SplitPlayoutTest, KnownIssueReturnToTheEarlierCopyIsReportedLate) {
     deliver_segment(seal_segment(describe_segment(index, kNewEpoch + index - 7)));
   const Duration reported_duration = sum_reports_until(11s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_duration, 3s), "reported_duration");
+  EXPECT_GE(sum_reports_until(16s), 3s);
 }
 
 TEST_F(SplitPlayoutTest, CopyThatPrecedesAllKnownSegmentsIsNotRepeated) {
