@@ -250,6 +250,15 @@ export class LivePlayer {
     return this.#hasNewSource && this.overlapsMedia(segment);
   }
 
+  /**
+   * Whether `segment`, as the first of a new source, would follow the unfinished media of the previous one.
+   * @param {Partial<Segment>} segment
+   */
+  continuesPreviousSource({ program_time_ms: programTimeMs }) {
+    const intervalMs = programTimeMs - (this.#timeline.findProgramTimeMs(this.#timeline.end) ?? NaN);
+    return this.#hasNewSource && !this.#timeline.hasEnded && intervalMs >= -MIN_OVERLAP_MS && intervalMs < MAX_OVERLAP_MS;
+  }
+
   /** @param {Partial<Segment>} segment */
   overlapsMedia({ program_time_ms: programTimeMs, live_delay_ms: liveDelayMs = 0 }) {
     const overlapMs = this.#timeline.findProgramTimeMs(this.#timeline.end) - programTimeMs;

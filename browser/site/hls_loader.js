@@ -45,7 +45,8 @@ export class HlsLoader {
   /**
    * Call after each reload, which also repeats a failed download.
    * @param {Playlist} playlist
-   * @param {boolean} isAdvancing Playback starts only in such a playlist, since a CDN serves an old one for ever.
+   * @param {boolean} isAdvancing Playback starts only in such a playlist, since a CDN serves an old one for ever, or in a final
+   * one that continues the player's media.
    */
   async followPlaylist(playlist, isAdvancing) {
     this.#playlist = playlist;
@@ -61,7 +62,7 @@ export class HlsLoader {
 
   /** @param {boolean} isAdvancing */
   #findNextSegment(isAdvancing) {
-    const { segments, startIndex } = this.#playlist;
+    const { segments, startIndex, hasEnded } = this.#playlist;
     if (this.#previous && segments.length > 0) {
       const index = this.#previous.number - segments[0].number;
       // Another server of the CDN may have a slightly older playlist.
@@ -71,6 +72,7 @@ export class HlsLoader {
       if (!isAdvancing) return undefined;
       this.#previous = null;
     }
+    if (hasEnded) return segments.find(({ programTimeMs }) => this.#player.continuesPreviousSource({ program_time_ms: programTimeMs }));
     if (!isAdvancing) return undefined;
     return segments.slice(startIndex).find(({ programTimeMs }) => !this.#player.repeatsPreviousSource({ program_time_ms: programTimeMs }));
   }
