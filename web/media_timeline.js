@@ -290,6 +290,8 @@ export class MediaTimeline {
       frame.decode_time += this.#offset;
       frame.startsDecoder = this.#requiresKeyframe || frame.format !== previous.format;
       if (!this.#requiresKeyframe && frame.decode_time > previous.decode_time) previous.duration = frame.decode_time - previous.decode_time;
+      // Chromium would stop at the hole between a break and a later keyframe, and not continue behind it.
+      if (this.#requiresKeyframe && previous && frame.time > this.breakTime + 0.001) previous.duration = frame.time - previous.time;
       if (previous) previous.next = frame;
       const isEntryPoint = frame.startsDecoder || !frame.lead_in || frame.decode_time >= MIN_LEAD_IN_TIME;
       if (frame.is_keyframe && isEntryPoint) this.keyframes.push(Object.assign(frame, { byteOffset: this.#byteCount }));

@@ -20,6 +20,10 @@ A flag from the publisher would change the signed format.
 
 **Cost.** An unrelated source passes both checks in at most 1 of 256 splices between keyframes, or 1 of 16 behind a remultiplexer. Its pictures are then damaged until the next keyframe, as in any other player.
 
+**A second cause.** Another test (`clients4_step_freezes_page_beyond_keyframe`) found a freeze of 4.6 s in Chromium with a keyframe every second, also in 0.4.0. If the keyframe came in a later segment than the break,
+the video had a hole. Chromium stopped at one of 0.2 to 0.3 s, which is too short for the check for evicted media. The last picture now lasts until that keyframe.
+With the continuation above disabled, steps 0.2 and 0.3 s before a keyframe froze for 4.6 s before, and for 0.3 and 0.4 s after.
+
 **Open.** A backward step below 0.5 s is no discontinuity, because B-frames without decoding times look the same. The later pictures then replace the earlier ones with the same times: -0.3 s cost 8 pictures in Firefox,
 and Chromium showed some out of order. Telling the two apart needs the picture order count of each codec. A `todo` test shows it.
 

@@ -233,6 +233,14 @@ test('video that continues through a discontinuity leaves no hole in either trac
   }
 });
 
+test('the last picture before a break lasts until the keyframe of a later segment', () => {
+  for (const breakIndexes of [[4], [4, 5]]) {
+    const segments = makeSteppedSegments(-30, 0, {});
+    for (const index of breakIndexes) Object.assign(segments[index], { is_break: true, video_frames: [] });
+    assertNoHoles(new VideoReader(makeTimeline(segments).findKeyframe(0)).readSamples(Infinity), 12);
+  }
+});
+
 /** Returns the duration of the pictures that a step of -0.32 s displaces, less that of those reported as omitted. */
 function measureUnreportedOmission() {
   const timeline = new MediaTimeline();
