@@ -67,7 +67,7 @@ struct Cause {
   const char* description;
 };
 
-Cause find_cause(const Incident& incident, std::int64_t affected_count, std::int64_t viewer_count) {
+Cause find_cause(const Incident& incident, SessionTransport transport, std::int64_t affected_count, std::int64_t viewer_count) {
   const auto has_reason = [&](auto reason) {
     return incident.skipped_segments > 0 && incident.last_skip_reason == static_cast<std::uint8_t>(reason);
   };
@@ -79,9 +79,14 @@ Cause find_cause(const Incident& incident, std::int64_t affected_count, std::int
     return {"device", "the fan's device was suspended or too busy to play in time"};
   if (has_reason(DeviceSkipReason::kPlayerStalled)) return {"device", "the fan's player did not read the media"};
   if (has_reason(DeviceSkipReason::kWriteFailed)) return {"device", "the viewer could not write its output"};
-  if (has_reason(SkipReason::kCongestion)) return {"link", "the fan's link was slower than the stream"};
   if (incident.loss_ppm >= kHighLossPpm) return {"link", "the fan's link lost many packets"};
   if (incident.rtt_ms >= kHighRttMs) return {"link", "the fan's link had a long round trip"};
+  if (has_reason(SkipReason::kCongestion)) {
+    // TCP hides its loss, and a viewer cannot tell which end has stalled a connection.
+    if (transport == SessionTransport::kWebSocket)
+      return {"unknown", "the connections delivered too little, as on a slow or lossy link or from busy seeders"};
+    return {"link", "the path to the fan was too slow, congested or lossy for the stream's rate"};
+  }
   if (has_reason(SkipReason::kUnpublished))
     return {"unknown", "the viewer learned of no published segment, so either its link or the publisher was down"};
   if (incident.skipped_segments == 0) return {"unknown", "the player waited for media, although the link was good"};
@@ -159,7 +164,7 @@ class FanReport {
       const StreamHistory& history = histories_.try_emplace(stream_name, sessions_, stream_name).first->second;
       const std::int64_t affected_count = history.count_other_affected_viewers(incident);
       const std::int64_t other_count = std::max(history.count_viewers(incident.unix_time_ms) - 1, affected_count);
-      const Cause cause = find_cause(incident, affected_count, other_count);
+      const Cause cause = find_cause(incident, period.record.report.transport, affected_count, other_count);
       const double loss = static_cast<double>(incident.loss_ppm) / kPartsPerMillion;
       const std::string_view reason =
           incident.skipped_segments > 0 ? format_reported_skip_reason(incident.last_skip_reason) : "";

@@ -151,6 +151,20 @@ TEST(AudienceReportTest, DeviceIsTheCauseOnlyForAReasonOfTheDevice) {
   }
 }
 
+TEST(AudienceReportTest, CongestionOverWebSocketIsNoEvidenceOfASlowLink) {
+  for (const auto& [transport, rtt_ms, cause] :
+       {std::tuple(SessionTransport::kUdp, 50, "link"), {SessionTransport::kWebTransport, 50, "link"},
+        {SessionTransport::kWebSocket, 50, "unknown"}, {SessionTransport::kWebSocket, 900, "link"}}) {
+    SessionRecord record = make_record(1, 0, 60, 5);
+    record.report.last_skip_reason = parse_reported_skip_reason("congestion");
+    record.report.transport = transport;
+    record.report.rtt_ms = rtt_ms;
+    const AudienceJson fan = make_report({record}, 1)["fan"];
+    EXPECT_EQ(fan["sessions"].at(0)["incidents"].at(0)["cause"], cause);
+    EXPECT_THAT(fan["findings"].dump(), Not(HasSubstr("slower than the stream")));
+  }
+}
+
 TEST(AudienceReportTest, PageEscapesText) {
   SessionRecord record = make_record(1, 0, 10);
   record.stream_name = "<script>";
