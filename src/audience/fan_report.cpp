@@ -67,7 +67,8 @@ struct Cause {
   const char* description;
 };
 
-Cause find_cause(const Incident& incident, SessionTransport transport, std::int64_t affected_count, std::int64_t viewer_count) {
+Cause find_cause(const Incident& incident, SessionTransport transport, std::int64_t affected_count,
+                 std::int64_t viewer_count) {
   const auto has_reason = [&](auto reason) {
     return incident.skipped_segments > 0 && incident.last_skip_reason == static_cast<std::uint8_t>(reason);
   };

@@ -98,19 +98,25 @@ def test_page_renews_over_hls_before_the_expiry_and_only_to_a_valid_token(deploy
     browser.wait_for_state("Live")
 
 
-@pytest.mark.parametrize("origin_streams, token_streams, timeout_s", [
-    ("*", "league", 60), ("league/a,league/b", "league", 60),
-    pytest.param("league", "*", 20, marks=pytest.mark.xfail(reason="the root lists no streams", strict=True,
-                                                            raises=AssertionError))],
-    ids=["wide_origin", "narrow_origin", "token_for_all_streams"])
-def test_page_finds_a_live_stream_of_its_token_over_hls(deployment, site, browser, origin_streams, token_streams,
-                                                        timeout_s):
+@pytest.mark.parametrize("origin_streams, has_narrow_token, token_streams, timeout_s", [
+    ("*", False, "league", 60), ("league/a,league/b", False, "league", 60),
+    pytest.param("league", False, "*", 20, marks=pytest.mark.xfail(reason="the root lists no streams", strict=True,
+                                                                   raises=AssertionError)),
+    pytest.param("league/a", True, "league", 20, marks=pytest.mark.xfail(
+        reason="an origin checks credentials only for its own token's streams", strict=True, raises=AssertionError))],
+    ids=["wide_origin", "narrow_origin", "token_for_all_streams", "origin_with_narrow_token"])
+def test_page_finds_a_live_stream_of_its_token_over_hls(deployment, site, browser, origin_streams, has_narrow_token,
+                                                        token_streams, timeout_s):
+    token_path = deployment.token_path
+    if has_narrow_token:
+        token_path = deployment.directory / "origin.token"
+        token_path.write_text(issue_token_text(deployment, "--operator", "--streams", origin_streams))
     first_address = allocate_address()
     for address in first_address, allocate_address(), allocate_address():
         deployment.start_seeder("--peers", first_address, address=address)
     cdn = start_cdn(deployment, lambda *arguments: deployment.start_process("origin", [
-        BRAIDCAST, "watch", "--token-file", deployment.token_path, "--seeders", first_address, "--streams",
-        origin_streams, *arguments]))
+        BRAIDCAST, "watch", "--token-file", token_path, "--seeders", first_address, "--streams", origin_streams,
+        *arguments]))
     start_streams(deployment)
     site.write_config(allocate_address(), "--hls-url", cdn.url)
     browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": DEVICE_SCRIPT})

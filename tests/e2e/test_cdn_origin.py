@@ -81,6 +81,41 @@ def test_origin_that_skips_near_the_end_serves_the_whole_final_playlist(deployme
         assert fetch_from_origin(addresses[0], path) == fetch_from_origin(addresses[1], path)
 
 
+@pytest.mark.xfail(reason="an origin fetches the end only from the last two publishers", strict=False,
+                   raises=pytest.fail.Exception)
+def test_origin_that_skips_before_two_late_takeovers_serves_the_whole_final_playlist(deployment, tmp_path):
+    secret_path, input_path = tmp_path / "cdn.secret", tmp_path / "input.ts"
+    secret_path.write_text(SECRET)
+    subprocess.run([*make_encoder_command(14, "128x72"), input_path], check=True, capture_output=True)
+    standby_addresses = [allocate_address(), allocate_address()]
+    deployment.start_seeders(4, "--publisher", ",".join([deployment.publisher_address, *standby_addresses]))
+    addresses = [allocate_address(), allocate_address()]
+    origins = [start_server_viewer(deployment, "--cdn-origin", address, "--cdn-secret-file", secret_path)
+               for address in addresses]
+    primary = deployment.start_publisher(input_path)
+    primary.wait_for_events("published")
+    standbys = [deployment.start_publisher(input_path, "--standby", address=address) for address in standby_addresses]
+    wait_until(lambda: len(origins[0].read_events("played")) >= 6, "6 played segments")
+    origins[0].send_signal(signal.SIGSTOP)
+    origins[1].wait_for_events("played", 3)
+    origins[0].send_signal(signal.SIGCONT)
+    primary.kill()
+    successors = wait_until(lambda: [each for each in standbys if each.read_events("published")], "a takeover")
+    successors[0].kill()
+
+    def fetch_final_names(address):
+        with contextlib.suppress(urllib.error.HTTPError):
+            playlist = fetch_from_origin(address, "stream.m3u8").decode()
+            return playlist.endswith("#EXT-X-ENDLIST\n") and re.findall(r"hls/\d+\.ts", playlist)
+
+    whole_names, names = (wait_until(lambda: fetch_final_names(address), "the final playlist", 60)
+                          for address in reversed(addresses))
+    count = min(len(names), len(whole_names))
+    assert names[-count:] == whole_names[-count:]
+    if names != whole_names:
+        pytest.fail(f"one origin lists {len(names)} media segments; expected {len(whole_names)}")
+
+
 def test_hls_js_plays_while_one_origin_replaces_another(deployment, publisher, browser):
     secret_path = deployment.directory / "cdn.secret"
     secret_path.write_text(SECRET + "\n")

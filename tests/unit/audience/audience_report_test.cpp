@@ -152,9 +152,10 @@ TEST(AudienceReportTest, DeviceIsTheCauseOnlyForAReasonOfTheDevice) {
 }
 
 TEST(AudienceReportTest, CongestionOverWebSocketIsNoEvidenceOfASlowLink) {
-  for (const auto& [transport, rtt_ms, cause] :
-       {std::tuple(SessionTransport::kUdp, 50, "link"), {SessionTransport::kWebTransport, 50, "link"},
-        {SessionTransport::kWebSocket, 50, "unknown"}, {SessionTransport::kWebSocket, 900, "link"}}) {
+  for (const auto& [transport, rtt_ms, cause] : {std::tuple(SessionTransport::kUdp, 50, "link"),
+                                                 {SessionTransport::kWebTransport, 50, "link"},
+                                                 {SessionTransport::kWebSocket, 50, "unknown"},
+                                                 {SessionTransport::kWebSocket, 900, "link"}}) {
     SessionRecord record = make_record(1, 0, 60, 5);
     record.report.last_skip_reason = parse_reported_skip_reason("congestion");
     record.report.transport = transport;
