@@ -447,7 +447,7 @@ end-to-end tests. It covers the changes that the two sections above list as with
 - `KnownIssueBusyPoolTest` stopped at its first failing seed. It now runs all eight, and bounds their sum too.
 - About 25 cases had no upper bound, and have one now. It is 1.2 to 4 times the present figure for ratios, and wider for small counts, so that it finds a collapse and not a change of timing.
 - `CrowdThatIdleSeedersOfOneCoreAdmitIsShedAgain` and `WindowsSpreadTheBacklogOfABusyPool` meet the assertions of 0.3.0, and are ordinary tests again. The first also does on seeds 2 to 5.
-- Four that are not strict show nothing on their present seeds: `RestartOnASharedCore` of `KnownIssueBusyPoolTest`, `AmpleRateFromSmallSeeders`, `BacklogOverflowsANarrowLink` and `KnownIssueViewerThatResumesBesideARestartedSiteReportsLate`. No other seeds were searched.
+- Four that are not strict showed nothing on their seeds: `RestartOnASharedCore` of `KnownIssueBusyPoolTest`, `AmpleRateFromSmallSeeders`, `BacklogOverflowsANarrowLink` and `KnownIssueViewerThatResumesBesideARestartedSiteReportsLate`. The last three have each gained a seed that shows the bug.
 - Entries that had none or a partial one gained about 25. One corrected a figure: beside a download with a deep queue, viewers skip 8% (558 of 6,979), and 7% with 0.4.0 (478 of 6,974), where the entry said 4%.
 
 ### Promises
@@ -465,7 +465,7 @@ end-to-end tests. It covers the changes that the two sections above list as with
 
 | case | state |
 | --- | --- |
-| T102, the audit | `skip_after_failure_and_switch` now follows every failure, because the check ignores a seeder that served nobody. That was not run. CI still runs none of the audit's expected failures; the duplicated datagram now has a unit test. |
+| T102, the audit | `skip_after_failure_and_switch` now follows every failure, because the check ignores a seeder that served nobody. Two runs with seed 601 detected it, and had 4 s of preroll at a join without any fault, which is now an expected failure. CI still runs none of the audit's expected failures; the duplicated datagram now has a unit test. |
 | T107, fixtures and the `network` fuzzer | As listed. |
 | T108, the checker's bounds | As listed. `KnownIssueClipThatIsSentAgainLosesItsStart` and the test of filler below show the cost, but no test has the former widths. |
 | T109, inputs without a test | Filler over SRT (36 of 72 skipped) and a standby that joins a loop are expected failures. Publication just after the bootstrap peer's failure passes, as an ordinary test. Unique bytes without timestamps still have none. |
@@ -477,7 +477,7 @@ end-to-end tests. It covers the changes that the two sections above list as with
 | T115, the checker's exemptions | The backlog of a loop is fixed. The restoration's margin and the lagging seeders have expected failures. Overlapping preroll still passes. |
 | T116, alerts and screen delay | As listed, and not run. |
 | T117, `load` | As listed, with its expected failure and known issue. |
-| N101, N103, N104, N105, N107 and N109 | The promises are restored, and link to their known issues. N101 has no expected failure; the audit still requires 3 s. |
+| N101, N103, N104, N105, N107 and N109 | The promises are restored, and link to their known issues. N101 has an expected failure only in the audit. |
 | N102, a loop's first iteration | It is a known issue again, with an expected failure. |
 | N106, another encoder's declared delay | Fixed by the round. |
 | N108, known violations | Both are known issues with expected failures. |

@@ -11,7 +11,6 @@ from media import list_played_segments, locate_publications
 from source_frames import list_track_frames
 
 MAX_TIMESTAMP_ERROR_S = 0.001
-MAX_PREROLL_DURATION_S = 3
 CATCH_UP_TIME_S = 5  # A page starts up to 2 s behind, and plays faster for about 4 s.
 # The launch of another browser takes the cores for seconds, and a page then regains about 80 ms a second.
 LAUNCH_RECOVERY_TIME_S = 15
@@ -103,7 +102,7 @@ def check_preroll(record):
                     problem = "had not been published"
                 elif index > first_play_index:
                     problem = "follows a played segment"
-                elif total_duration_s > MAX_PREROLL_DURATION_S:
+                elif total_duration_s > record.max_preroll_duration_s:
                     problem = f"makes the preroll {total_duration_s:.3f} s long"
                 yield event["time"], problem and f"{viewer.name}: preroll segment {event['segment']} {problem}"
 

@@ -52,7 +52,13 @@ def permit_one_false_loss(record):
     return dataclasses.replace(record, permitted_gaps=[*record.permitted_gaps, gap])
 
 
+def permit_longer_preroll(record):
+    return dataclasses.replace(record, max_preroll_duration_s=4.1)
+
+
 KNOWN_FAILURES = [
+    KnownFailure("a slow join or switch makes a page's preroll 4 s long",
+                 ("browser_switches", "browser_site_loss"), ("preroll",), permit_longer_preroll),
     KnownFailure("a duplicated datagram of plain UDP can be taken for a loss, which discards intact media",
                  ("duplicated_datagrams",), ("continuity", "load_report"), permit_one_false_loss),
     KnownFailure("a fade can cost a WebSocket viewer a segment that its link could carry",

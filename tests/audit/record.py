@@ -112,6 +112,7 @@ class Record:
     end: float = math.inf
     is_file_input: bool = False  # A file waits for the publisher, so `feed_times` do not date its bytes.
     browser_resumption_time_s: float = None  # Set by a known failure. Otherwise a browser has the limits of `watch`.
+    max_preroll_duration_s: float = 3  # Raised by a known failure.
     has_unrelated_feeds: bool = False  # Two encoders, with neither common bytes nor a declared delay.
     browser_launch_time: float = 0.0  # When the latest launch of a browser ended.
     is_remuxed: bool = False  # Viewers get the source's frames, but not its bytes.

@@ -132,7 +132,7 @@ TEST(SplitTest, KnownIssueSecondFailureBreaksRecovery) {
 // Expected failure, but not a strict one, because only a few seeds show it: a viewer resumes with a number whose
 // position it lacks, and reports it just over 1 s later.
 TEST(SplitTest, KnownIssueViewerThatResumesBesideARestartedSiteReportsLate) {
-  for (int seed = 118; seed < 126; ++seed) {
+  for (const int seed : {118, 119, 120, 121, 122, 123, 124, 125, 5840004}) {
     const SimulationResult result = simulate_scenario("seed = " + std::to_string(seed) + R"(
       duration_s = 20
       publisher = {standby = true, standby_offset_ms = [-300, 300], site = "east", standby_site = "west"}
@@ -143,8 +143,9 @@ TEST(SplitTest, KnownIssueViewerThatResumesBesideARestartedSiteReportsLate) {
                 {action = "pause", target = "home", count = 5, at_s = 8.35, duration_s = 5.83},
                 {action = "kill", target = "west", at_s = 7.87, duration_s = 0.94}])");
     EXPECT_EQ(result.report.violations.counts[static_cast<int>(Promise::kLiveEdge)], 0) << "seed " << seed;
-    if (result.report.violations.counts[static_cast<int>(Promise::kDeadline)] > 0)
-      GTEST_SKIP() << "expected failure: deadline is violated with seed " << seed;
+    const std::int64_t late_count = result.report.violations.counts[static_cast<int>(Promise::kDeadline)];
+    ASSERT_LE(late_count, 2 * 5) << "seed " << seed;  // Five viewers are paused.
+    if (late_count > 0) GTEST_SKIP() << "expected failure: deadline is violated with seed " << seed;
   }
 }
 

@@ -71,6 +71,26 @@ INSTANTIATE_TEST_SUITE_P(Overloads, HostOverloadTest,
                          testing::Values(OverloadCase{1.2, 1, 0.85}, OverloadCase{2, 1, 0.45}, OverloadCase{4, 1, 0.15},
                                          OverloadCase{2, 4, 0.3}));
 
+// Expected failure: a viewer that has backed off still costs a sixth of one that plays.
+TEST(KnownIssueTest, AlmostNoViewerPlaysAtSixTimesTheCapacityOfItsHost) {
+  SharedHost host(kStartTime, kEndTime, kViewerCount * kViewerCost / 6);
+  const SimulationResult result = simulate_scenario(fmt::format(R"(duration_s = 50
+      seeders = [{{name = "edge", count = 8, upload_cap_mbps = 100, rtt_ms = [20, 200]}}]
+      viewers = [{{name = "home", count = {}, join_s = [0, 4], loss_percent = [0, 10], rtt_ms = 20}}])",
+                                                                kViewerCount),
+                                                    {.wrap_node = wrap_group<SharedHostViewer>("home", &host)});
+  const auto measure_played_ratio = [&](TrueTime start_time, TrueTime end_time) {
+    const auto is_played = [&](const NodeEvent& event) {
+      return std::holds_alternative<PlayedEvent>(event.event) && event.time >= start_time && event.time < end_time;
+    };
+    return static_cast<double>(std::ranges::count_if(result.events, is_played)) / kViewerCount /
+           to_seconds(end_time - start_time);
+  };
+  EXPECT_GT(measure_played_ratio(kEndTime + 5s, kEndTime + 9s), 0.9);
+  const double played_ratio = measure_played_ratio(kStartTime + 5s, kEndTime);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(played_ratio, 0.9 / 6), "played_ratio");
+}
+
 // The viewers run for a quarter of the time, which is enough to complete each segment long before its deadline.
 TEST(RepeatedPauseTest, CompleteSegmentsAreReleasedBeforeTheNextPause) {
   const SimulationResult result = simulate_scenario(R"(duration_s = 40

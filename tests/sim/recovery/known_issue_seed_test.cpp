@@ -9,13 +9,14 @@ namespace braidcast {
 namespace {
 
 // Expected failure, but not a strict one, because only a few seeds show it.
-void skip_at_first_recovery_violation(std::string_view toml_text, int first_seed = 501, int last_seed = 510) {
+void skip_at_first_recovery_violation(std::string_view toml_text, int first_seed = 501, int last_seed = 510,
+                                      double max_skip_ratio = 0.08) {
   for (int seed = first_seed; seed <= last_seed; ++seed) {
     Report report = run_simulation(World(parse_scenario(fmt::format("seed = {}\n{}", seed, toml_text))));
     const auto violation_count =
         std::exchange(report.violations.counts.at(static_cast<std::size_t>(Promise::kRecovery)), 0);
     EXPECT_EQ(report.violations.counts, ViolationLog{}.counts) << "seed " << seed;
-    ASSERT_LE(violation_count == 0 ? 0 : report.total.skip_ratio, 0.08) << "seed " << seed;
+    ASSERT_LE(violation_count == 0 ? 0 : report.total.skip_ratio, max_skip_ratio) << "seed " << seed;
     if (violation_count > 0) GTEST_SKIP() << "expected failure: recovery is violated with seed " << seed;
   }
 }
@@ -59,9 +60,13 @@ TEST(KnownIssueSeedTest, TakeoverOfManyStreamsOnSmallSeeders) {
 
 TEST(KnownIssueSeedTest, BacklogOverflowsANarrowLink) {
   skip_at_first_recovery_violation(kNarrowLinkScenario, 7036, 7040);
+  skip_at_first_recovery_violation(kNarrowLinkScenario, 5840011, 5840011);
 }
 
-TEST(KnownIssueSeedTest, AmpleRateFromSmallSeeders) { skip_at_first_recovery_violation(kAmpleRateScenario, 506, 512); }
+TEST(KnownIssueSeedTest, AmpleRateFromSmallSeeders) {
+  skip_at_first_recovery_violation(kAmpleRateScenario, 506, 512);
+  skip_at_first_recovery_violation(kAmpleRateScenario, 5840007, 5840007, /*max_skip_ratio=*/0.2);
+}
 
 }  // namespace
 }  // namespace braidcast
