@@ -483,3 +483,12 @@ end-to-end tests. It covers the changes that the two sections above list as with
 | N108, known violations | Both are known issues with expected failures. |
 | N110, test day | test-day.md reports 200 viewers on each machine again, and its failure is a known issue. |
 | N111, exact in 0.3.0 | The file, the split on a loop and the undeclared delay on a loop are known issues with expected failures. |
+
+### The fixes from 10a39a90 to 23bd5dcb
+
+The same model read the removed lines of their tests. All that are not listed are as strict or stricter.
+
+| what had changed | verdict |
+| --- | --- |
+| `BacklogAtTheEndOfASplitBreaksRecovery` runs one seed instead of up to 16, and is no longer strict. | Stricter in its skips, 8 instead of 56. It no longer fails once its bug is fixed, and it does not look for another seed. |
+| The test of a waiting viewer that misses an unended broadcast requires a gap of unknown length, where its expected failure required 7 s of skips. | Accepted: the loss is now reported, and no commit gives its length. It permits one played segment fewer. |
