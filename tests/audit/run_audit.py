@@ -153,6 +153,7 @@ def run_audit(arguments):
         print(f"INCONCLUSIVE: the audit needs root and the executable {arguments.executable}")
         return 2
     arguments.output_directory = arguments.output_directory or pathlib.Path(tempfile.mkdtemp(prefix="braidcast-audit-"))
+    arguments.output_directory = arguments.output_directory.resolve()  # Browsers and nginx run in other directories.
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     print(f"seed {arguments.seed}; logs, events and results are in {arguments.output_directory}", flush=True)
     shutil.copy(arguments.executable, arguments.output_directory / "braidcast")  # A rebuild cannot affect restarts.
