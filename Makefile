@@ -1,7 +1,7 @@
 # The entry points for users and CI. Each installs the Debian packages that it needs.
 JOBS ?= $(shell nproc)
-# Most end-to-end tests wait in real time, but each has a dozen processes.
-E2E_JOBS ?= $(shell echo $$(( $(JOBS) < 12 ? 3 : $(JOBS) / 4 )))
+# Most end-to-end tests wait in real time, but each has a dozen processes, and one with a browser needs a core.
+E2E_JOBS ?= $(shell echo $$(( $(JOBS) < 3 ? $(JOBS) : $(JOBS) < 12 ? 3 : $(JOBS) / 4 )))
 # An exclusive test needs two cores of its own. With 0, pytest runs them in turn.
 EXCLUSIVE_JOBS ?= $(shell echo $$(( $(JOBS) / 8 )))
 FUZZ_SECONDS ?= 10

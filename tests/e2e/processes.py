@@ -13,6 +13,8 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 BRAIDCAST = Path(os.environ.get("BRAIDCAST", REPOSITORY / "build" / "braidcast")).resolve()
 DEFAULT_TIMEOUT_S = 30
+# No test holds this many ports. Further locks would raise the descriptors above 1,023, which select(2) rejects.
+MAX_PORT_LOCK_COUNT = 512
 
 _port_locks = []
 
@@ -31,6 +33,8 @@ def allocate_port():
             lock.close()
             continue
         _port_locks.append(lock)
+        if len(_port_locks) > MAX_PORT_LOCK_COUNT:
+            _port_locks.pop(0).close()
         return port
 
 
