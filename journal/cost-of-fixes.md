@@ -55,3 +55,7 @@ The cores waited for their host for under 1 s in each run of 225 s. [performance
 
 Three changes lie outside the other version's range: the gain of WebTransport, 0.7% more bytes for a native viewer, and 16 ms more for a switch. Neither cost was traced to a change.
 A switch's single times overlap entirely, from 250 to 344 ms. The native gain of 17% that 955d810e showed in an earlier series did not repeat.
+
+Clean links and Firefox were measured only with 117309b6, on another machine of that kind, so they compare only roughly with 0.4.0 at bc77d482, whose medians are in parentheses: native 7,864, 7,448 and 7,341 (7,252), Chromium 1,420, 1,452 and 1,315 (1,303),
+WebSocket 1,097, 1,111 and 1,046 (965), nginx 1,054, 1,019 and 1,188 (1,009), and Firefox on the match's links 973, 920 and 1,030 (1,031). No run skipped a segment. Two earlier series had skips for a cause that was never traced: one run of 0.4.0 with 6,148 native viewers
+(14,681 of 141,984), and WebTransport on a busy Emerald Rapids machine with the core 82% busy (2,124 of 61,426).
