@@ -326,6 +326,27 @@ void SkipReporter::record_omitted(const TimelineEntry& entry) {
                            entry.segment)});
 }
 
+// The file's new timeline begins at position 0, so only its offsets and timestamps relate it to the earlier one.
+void SkipReporter::report_rest_of_displaced_file(const Commit& commit) {
+  const SegmentNumber timeline = commit.descriptor.timeline;
+  // A run that begins with a file's first byte is not named after its segment.
+  if (commit.file_fingerprint == 0 || commit.run != timeline || played_timelines_.contains(timeline)) return;
+  const auto file = std::find_if(played_timelines_.rbegin(), played_timelines_.rend(), [&](const auto& each) {
+    return each.second.last_commit.file_fingerprint == commit.file_fingerprint;
+  });
+  // The cursor relates a file that follows itself.
+  if (file == played_timelines_.rend() || file == played_timelines_.rbegin()) return;
+  const auto& [last, reported_duration] = file->second;
+  const Duration step = compute_timestamp_step(last, commit.end_timestamp, commit.duration).value_or(0s);
+  const Duration missing_duration = step - commit.descriptor.position - reported_duration;
+  if (commit.offset <= last.get_end_offset() || (step > 0s && abs(missing_duration) <= kMaxEstimateError)) return;
+  cursor_.missed_gap = add_gaps(cursor_.missed_gap, GapEvent{});
+  report_skip({.segment = commit.descriptor.segment - 1,
+               .reason = SkipReason::kLate,
+               .duration = missing_duration,
+               .is_estimate = true});
+}
+
 void SkipReporter::record_played(const TimelineEntry& entry, bool follows_missed_broadcast) {
   const bool has_missed_broadcast = follows_missed_broadcast && has_begun() && !has_played_;
   if (has_missed_broadcast) cursor_.missed_gap = add_gaps(cursor_.missed_gap, GapEvent{});
@@ -334,6 +355,9 @@ void SkipReporter::record_played(const TimelineEntry& entry, bool follows_missed
   // A recorder that stopped between two streams joins the next one like any viewer.
   if (is_resuming()) begin_at_origin({commit.descriptor.timeline, commit.descriptor.position, entry.local_ingest_time});
   report_media_before(entry);
+  report_rest_of_displaced_file(commit);
+  played_timelines_[commit.descriptor.timeline] = {commit};
+  if (played_timelines_.size() > kMaxTimelineCount) played_timelines_.erase(played_timelines_.begin());
   state_ = State::kAccounting;
   if (commit.flags.has_irregular_timestamps) {
     played_segments_.clear();
@@ -455,6 +479,8 @@ void SkipReporter::report_skip(SkippedEvent event) {
   if (is_missing && event.follows_pause) event.reason = SkipReason::kLate;
   event.is_estimate |= event.reason == SkipReason::kPossibleRepeat;
   cursor_.record_skip(event.duration);
+  if (const auto played = played_timelines_.find(cursor_.timeline); played != played_timelines_.end())
+    played->second.reported_duration += event.duration;
   // A viewer's first stream begins at its first keyframe. Before a later one, the gap includes that media.
   if (cursor_.last_segment == 0 && event.reason == SkipReason::kNoKeyframe &&
       (!has_played_ || event.duration <= kMaxEstimateError))

@@ -92,6 +92,10 @@ class SkipReporter {
     // Whether `commit` has its timestamps, and other bytes than missing tables or a lost datagram explain.
     [[nodiscard]] bool contradicts_commit(const Commit& commit) const;
   };
+  struct PlayedTimeline {
+    Commit last_commit;
+    Duration reported_duration{};  // After that commit, on its timeline.
+  };
   struct KnownTimeline {
     DatedCommit newest_commit;
     std::optional<Duration> timestamp_jump_position;  // The latest.
@@ -120,6 +124,8 @@ class SkipReporter {
   [[nodiscard]] bool is_at_saved_cursor() const { return saved_segment_ == cursor_.last_segment; }
   // For a restarted recorder: reports the published media between its cursor and the broadcast of `entry`.
   void report_rest_of_saved_broadcast(const TimelineEntry& entry);
+  // Reports what only the other side of a split has had of a file that `commit` resumes after another broadcast.
+  void report_rest_of_displaced_file(const Commit& commit);
   // Sets `event.segment_count`.
   void report_skip(SkippedEvent event);
 
@@ -141,6 +147,7 @@ class SkipReporter {
   Duration target_duration_ = kDefaultSegmentDuration;
   Duration max_segment_duration_{};
   std::map<SegmentNumber, KnownTimeline> timelines_;
+  std::map<SegmentNumber, PlayedTimeline> played_timelines_;
   std::vector<SegmentSummary> played_segments_;  // Those that a late copy can still repeat.
   SegmentNumber commit_epoch_ = 0;               // Of the commit that arrived last.
   SegmentNumber welcome_epoch_ = 0;

@@ -57,6 +57,28 @@ TEST_F(PlayoutTest, BackfillStartsBeforeTheLastTakeoverWithTheClockOfAnotherPlay
   }
 }
 
+// The viewer plays 1 s of a file, and 1 s of another broadcast. The parameter is the second at which the file resumes.
+class DisplacedFileTest : public PlayoutTest, public testing::WithParamInterface<int> {};
+
+TEST_P(DisplacedFileTest, ReportsWhatOnlyTheOtherSideOfASplitHasHad) {
+  constexpr SegmentNumber kLastEpoch = 3 * kOldEpoch;
+  fetcher.add_sender(now, make_offer(now, 3, kLastEpoch), DataRate::from_mbps(5));
+  const auto deliver_file = [&](SegmentNumber epoch, int source_index, BroadcastId id, int file_index) {
+    Segment segment = seal_segment({epoch, epoch, 0, describe_segment(source_index, epoch).ingest_time, epoch, 0s}, id);
+    segment.commit.file_fingerprint = segment.commit.broadcast_id = id;
+    segment.commit.offset = kMediaSize * file_index;
+    segment.commit.end_timestamp = 90'000 * (file_index + 1);
+    deliver_segment(segment);
+  };
+  deliver_file(kOldEpoch, 0, 1, 0);
+  deliver_file(kNewEpoch, 4, 2, 0);
+  deliver_file(kLastEpoch, 8, 1, GetParam());
+  EXPECT_EQ(sum_reports_until(13s), 1s * (GetParam() - 1));
+  EXPECT_EQ(playout.get_played_count(), 3U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, DisplacedFileTest, testing::Values(1, 9));
+
 TEST_F(PlayoutTest, EndMarkerWithoutACommitIsNoSkip) {
   deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
   const auto deliver_without_commit = [&](const Segment& segment) {
