@@ -240,12 +240,20 @@ std::optional<StreamTracker::Location> StreamTracker::locate_record(const Record
   if (first.offset != offset) {
     if (previous != nullptr && previous->lock.value().get_latest().displacement == offset - commit.offset)
       return Location{end_offset, previous->location.value().position_offset, ingest_time};
+    // The arrival times of an unpaced read place nothing, and the rest of the segment follows at once.
+    if (config_.file && !first.is_finished()) return std::nullopt;
     const std::optional<Duration> step = compute_timestamp_step(commit, first.end_timestamp, first.duration);
     if (first.is_finished() && first.get_end_offset() == end_offset) {
       position = first.get_end_position() - commit.duration;
     } else {
       position += step ? -*step - commit.duration : ingest_time - first.get_ingest_time();
     }
+  } else if (config_.file && offset != 0 && offset == buffer_.get_begin_offset()) {
+    // After a seek to another publisher's cut, the segment's duration includes the media before that cut.
+    if (!first.is_finished()) return std::nullopt;
+    const std::optional<Duration> step = compute_timestamp_step(commit, first.end_timestamp, first.duration);
+    const Duration omitted_duration = step ? -*step - commit.duration : 0s;
+    if (omitted_duration >= kCutTolerance && omitted_duration < first.duration) position += omitted_duration;
   }
   return Location{end_offset, commit.descriptor.position - position, ingest_time};
 }

@@ -86,6 +86,28 @@ TEST_F(StreamTrackerTest, FramelessSegmentThatTwoEpochsHavePublishedIsNotRepeate
   EXPECT_EQ(plan_takeover(add_commit(first, 2, 1ms)).offset, 2 * kSegmentSize);
 }
 
+// The commit is the third quarter of the file's first segment. The parameter is the offset from which that is read.
+class ShortCommitTest : public StreamTrackerTest, public testing::WithParamInterface<std::uint32_t> {};
+
+TEST_P(ShortCommitTest, IsPlacedWithinALongerSegmentOfAFileByItsTimestamp) {
+  config_.file = InputFile{1, 10 * kSegmentSize};
+  const auto media = sample::generate_media(4 * kSegmentSize, 1);
+  const Commit previous{.media_size = 2 * kSegmentSize, .duration = 500ms, .file_fingerprint = 1};
+  Commit commit = make_commit(previous, ByteView(media).subspan(2 * kSegmentSize, kSegmentSize), 250ms);
+  commit.end_timestamp = 90 * (1000 + 750);
+  tracker_.add_commit(commit);
+  buffer_.restart_at(GetParam());
+  buffer_.append_media(now_, ByteView(media).subspan(GetParam()));
+  tracker_.update_locks(now_);
+  buffer_.finish_segment(now_, {.starts_with_keyframe = true}, 1s, 90 * (1000 + 1000));
+  tracker_.update_locks(now_);
+  const StreamTracker::Location* location = tracker_.find_location(commit.descriptor.segment);
+  ASSERT_NE(location, nullptr);
+  EXPECT_EQ(location->position_offset, 0s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, ShortCommitTest, testing::Values(0, 2 * kSegmentSize));
+
 TEST_F(StreamTrackerTest, FramelessSegmentDoesNotMatchTheSameBytesAtAnotherOffset) {
   for (const int content : {0, 1}) append_segment(content);
   for (int index = 0; index < 3; ++index) append_segment(2, 1ms);
