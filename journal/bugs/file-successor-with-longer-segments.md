@@ -7,4 +7,7 @@ Fixing only that left 3 of 8 streams wrong.
 
 **Fix.** A file places both kinds of commit once the segment is finished, by their timestamps. All 8 streams then had true positions.
 
-**Test.** `ShortCommitTest.IsPlacedWithinALongerSegmentOfAFileByItsTimestamp`.
+**The skip.** A standby that had just read its file unpaced signed an ingest time 290 to 390 ms before its predecessor's last. Viewers release only one segment early for that, so several short ones made the successor's late,
+and 1.1 to 1.4 s were skipped in 3 of 8 streams. A file is now never due before its predecessor. That costs nothing, because a file has no live edge.
+
+**Tests.** `ShortCommitTest.IsPlacedWithinALongerSegmentOfAFileByItsTimestamp` and `SuccessionTest.FileStandbyIsNotDueBeforeTheShortSegmentsOfItsPredecessor`.

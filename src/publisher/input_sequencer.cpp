@@ -317,9 +317,10 @@ bool InputSequencer::resume_stream(TimePoint now) {
   input_lag_ = has_stalled ? 0s : std::clamp<Duration>(point->input_lag, 0s, kMaxInputLag);
   set_backlog_delay(now, *point);
   // Viewers play in order, so they would skip a segment that is due before its predecessor. An empty end marker has
-  // the time of its publication.
+  // the time of its publication, and a file may have been read ahead.
   const bool follows_marker = continues_timeline && commit->media_size == 0;
-  if (predecessor_ && predecessor_->ingest_time && (point->input_lag < -kMaxInputLag || follows_marker || is_restart))
+  const bool is_early = point->input_lag < (config_.file ? 0s : -kMaxInputLag);
+  if (predecessor_ && predecessor_->ingest_time && (is_early || follows_marker || is_restart))
     ingest_time_ = std::max(ingest_time_, std::min(*predecessor_->ingest_time, now));
   pipeline_.set_previous_commit(has_previous ? std::optional(*commit) : std::nullopt);
   if (continues_timeline && !is_retrying_) log_succession(*commit, *point);

@@ -300,6 +300,19 @@ TEST(SuccessionTest, SkipsAddUpToTheGapBeforeTheFirstKeyframeOfTheNextStream) {
   EXPECT_EQ(result.skipped_duration, result.gaps[0].min_duration) << result.log;
 }
 
+// The standby has just read its file unpaced, beyond the primary's last segment.
+TEST(SuccessionTest, FileStandbyIsNotDueBeforeTheShortSegmentsOfItsPredecessor) {
+  for (Duration start_time = 7s; start_time < 8s; start_time += 200ms) {
+    for (const Duration kill_delay : {400ms, 560ms, 720ms}) {
+      const SuccessionResult result = simulate_succession(
+          {{{.kind = kFile, .start_time = 0s, .kill_time = start_time + kill_delay, .segment_duration = 80ms},
+            {.kind = kFile, .start_time = start_time, .is_standby = true, .is_read_in_batches = true}}});
+      SCOPED_TRACE(fmt::format("start_time={} kill_delay={}", start_time / 1ms, kill_delay / 1ms));
+      EXPECT_EQ(result.skipped_duration, 0s) << result.log;
+    }
+  }
+}
+
 TEST(SuccessionTest, FallbackFileTakesOverFromALiveFeedWithoutDelay) {
   const SuccessionResult result =
       simulate_succession({{{.start_time = 3s, .kill_time = 9500ms},

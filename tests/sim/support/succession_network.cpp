@@ -77,7 +77,8 @@ class ScriptedInput {
       return publisher.add_input_gap(now, {duration, duration, duration});
     }
     // Like the segmenter, it shares no cut with other inputs before its first keyframe.
-    if (segment_position_ && (position_ % keyframe_interval_ == 0s || position_ - *segment_position_ == 1s))
+    if (segment_position_ &&
+        (position_ % keyframe_interval_ == 0s || position_ - *segment_position_ == plan_.segment_duration))
       finish_segment(now, publisher);
     segment_position_ = segment_position_.value_or(position_);
     const SourceFrame frame{
@@ -214,6 +215,7 @@ class SuccessionNetwork {
                           .unix_time_offset = kUnixTimeOffset + plan.wall_clock_lead,
                           .is_standby = plan.is_standby,
                           .live_delay = plan_.publisher_live_delay,
+                          .segment_duration = plan.segment_duration,
                           .is_input_finite = plan.kind != InputKind::kNetwork,
                           .file = describe_file(plan),
                           .feed_delay = plan.feed_delay,

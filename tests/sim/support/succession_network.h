@@ -28,7 +28,8 @@ struct PublisherPlan {
   Duration loop_duration = 1h;             // The bytes and timestamps repeat after it.
   Duration timestamp_reset_position = 1h;  // Only the timestamps begin again there.
   Duration timestamp_offset{};
-  Duration link_delay{};  // In each direction.
+  Duration segment_duration = 1s;  // At most 1 s.
+  Duration link_delay{};           // In each direction.
   bool is_standby = false;
   bool has_saved_epoch = false;     // It shares the state directory of the earlier publishers.
   bool is_read_in_batches = false;  // A file's reader completes each unpaced request, then waits for one frame.
