@@ -6,6 +6,8 @@ Found by an independent test on real processes (`core4_restarted_recorder_omits_
 
 **Fix.** Before its first report, the recorder reports the media up to the newest commit of its saved timeline, if it has received one. That media is also in the gap's minimum.
 
-**Limit.** A recorder that restarts after the next broadcast has begun may get no such commit. Its gap has no maximum.
+A second test (`fixcore_recorder_restarted_in_next_broadcast_omits_rest`) restarted the recorder after the next broadcast had begun, when it gets no such commit. That broadcast names its predecessor's last number, from which the recorder now estimates the rest.
 
-**Test.** `ResumedRecordingTest.ReportsTheRestOfAnUnendedBroadcastBeforeTheNext`.
+**Limit.** A takeover in either broadcast while the recorder was stopped hides that number. The gap has no maximum then, as always.
+
+**Tests.** `ResumedRecordingTest.ReportsTheRestOfAnUnendedBroadcastBeforeTheNext` and `EstimatesTheRestOfAnUnendedBroadcastByTheNumberThatTheNextNames`.

@@ -221,19 +221,31 @@ bool SkipReporter::align_with_successor(const TimelineEntry& entry) {
 void SkipReporter::report_rest_of_saved_broadcast(const TimelineEntry& entry) {
   if (!has_begun() || !is_at_saved_cursor() || !cursor_.reference || cursor_.has_stream_ended || !entry.descriptor)
     return;
-  const auto saved = timelines_.find(cursor_.timeline);
   const auto next = timelines_.find(entry.descriptor->timeline);
-  if (saved == timelines_.end() || next == timelines_.end() || next->first <= saved->first) return;
-  const DatedCommit& last = saved->second.newest_commit;
+  if (next == timelines_.end() || next->first <= cursor_.timeline) return;
   const Commit& next_commit = next->second.newest_commit.commit;
-  if (!is_other_broadcast(next_commit.broadcast_id, last.commit) || next_commit.history.ended_timeline != 0 ||
-      last.commit.descriptor.segment <= cursor_.last_segment || last.commit.get_end_position() <= cursor_.position)
+  if (!is_other_broadcast(next_commit.broadcast_id, cursor_.reference->commit) ||
+      next_commit.history.ended_timeline != 0)
     return;
-  report_skip({.segment = last.commit.descriptor.segment,
-               .reason = SkipReason::kLate,
-               .duration = last.commit.get_end_position() - cursor_.position,
-               .precedes_start = true});
-  cursor_.record_skipped_commit(last);
+  if (const auto saved = timelines_.find(cursor_.timeline); saved != timelines_.end()) {
+    const DatedCommit& last = saved->second.newest_commit;
+    if (last.commit.descriptor.segment > cursor_.last_segment && last.commit.get_end_position() > cursor_.position) {
+      report_skip({.segment = last.commit.descriptor.segment,
+                   .reason = SkipReason::kLate,
+                   .duration = last.commit.get_end_position() - cursor_.position,
+                   .precedes_start = true});
+      cursor_.record_skipped_commit(last);
+    }
+  }
+  // Without their commits, the numbers up to the one that the next broadcast names count the segments of one epoch.
+  const SegmentNumber last_segment = next_commit.descriptor.previous_epoch_last_segment;
+  if (const SegmentNumber count = last_segment - cursor_.last_segment; count < kMaxEpochGap) {
+    report_skip({.segment = last_segment,
+                 .reason = SkipReason::kLate,
+                 .duration = cursor_.reference->commit.descriptor.target_duration * static_cast<std::int64_t>(count),
+                 .is_estimate = true,
+                 .precedes_start = true});
+  }
   saved_segment_ = cursor_.last_segment;
 }
 

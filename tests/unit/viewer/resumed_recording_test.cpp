@@ -103,6 +103,17 @@ TEST_F(ResumedRecordingTest, ReportsTheRestOfAnUnendedBroadcastBeforeTheNext) {
   EXPECT_EQ(output.get_events<GapEvent>().at(0).min_duration, 3s);
 }
 
+TEST_F(ResumedRecordingTest, EstimatesTheRestOfAnUnendedBroadcastByTheNumberThatTheNextNames) {
+  playout.resume_from_cursor(make_cursor(2));
+  Segment segment =
+      seal_segment({kNewEpoch, kNewEpoch, kOldEpoch + 5, StreamTime{kStartTime.time_since_epoch()}, kNewEpoch, 0s});
+  segment.commit.broadcast_id = 2;
+  deliver_segment(segment);
+  EXPECT_EQ(sum_reports_until(20s), 3s);
+  EXPECT_TRUE(output.get_events<SkippedEvent>().at(0).is_estimate);
+  EXPECT_EQ(playout.get_played_count(), 1);
+}
+
 TEST_F(ResumedRecordingTest, FileThatStartsOverIsAnUnknownGapAndNoSkip) {
   PlaybackCursor cursor = make_cursor(9);
   cursor.record_skip(1s);
