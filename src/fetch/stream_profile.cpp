@@ -28,6 +28,8 @@ void StreamProfile::add_commit(const Commit& commit) {
     held_rate_ = {};
   }
   update_feed_lag(commit);
+  // As the only sample of a viewer that starts after an end, an empty end marker would give a rate near 0.
+  if (commit.media_size == 0 && commit.flags.is_end_of_stream && sample_count_ == 0) return;
   // A segment that was ingested in one piece says nothing about the stream's rate.
   const Duration target_duration = commit.descriptor.target_duration;
   samples_[sample_count_++ % kSampleCount] = {

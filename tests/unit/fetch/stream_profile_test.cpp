@@ -55,5 +55,12 @@ TEST_F(StreamProfileTest, HeldRateLastsAMinuteAfterTheStreamLastSustainedIt) {
   EXPECT_EQ(profile_.get_reserved_rate(), profile_.get_rate());
 }
 
+TEST(EndMarkerProfileTest, EmptyEndMarkerAloneLeavesTheDefaultProfile) {
+  StreamProfile profile;
+  profile.add_commit({.descriptor = {.segment = 1}, .flags = {.is_end_of_stream = true}});
+  EXPECT_EQ(profile.get_rate(), StreamProfile{}.get_rate());
+  EXPECT_EQ(profile.get_segment_duration(), StreamProfile{}.get_segment_duration());
+}
+
 }  // namespace
 }  // namespace braidcast
