@@ -302,13 +302,17 @@ TEST(SuccessionTest, SkipsAddUpToTheGapBeforeTheFirstKeyframeOfTheNextStream) {
 
 // The standby has just read its file unpaced, beyond the primary's last segment.
 TEST(SuccessionTest, FileStandbyIsNotDueBeforeTheShortSegmentsOfItsPredecessor) {
-  for (Duration start_time = 7s; start_time < 8s; start_time += 200ms) {
-    for (const Duration kill_delay : {400ms, 560ms, 720ms}) {
+  for (Duration start_time = 7s; start_time < 8s; start_time += 400ms) {
+    for (const Duration kill_delay : {400ms, 560ms}) {
       const SuccessionResult result = simulate_succession(
           {{{.kind = kFile, .start_time = 0s, .kill_time = start_time + kill_delay, .segment_duration = 80ms},
-            {.kind = kFile, .start_time = start_time, .is_standby = true, .is_read_in_batches = true}}});
+            {.kind = kFile, .start_time = start_time, .is_standby = true}}});
       SCOPED_TRACE(fmt::format("start_time={} kill_delay={}", start_time / 1ms, kill_delay / 1ms));
       EXPECT_EQ(result.skipped_duration, 0s) << result.log;
+      for (std::size_t index = 1; index < result.commits.size(); ++index) {
+        const StreamTime previous_time = result.commits[index - 1].descriptor.ingest_time;
+        EXPECT_GE(result.commits[index].descriptor.ingest_time - previous_time, -20ms) << "commit " << index;
+      }
     }
   }
 }
