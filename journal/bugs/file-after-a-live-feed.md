@@ -28,7 +28,8 @@ The search and the alignment by timestamp are removed.
 A lead of an independent test, a skip of 10 s for 2 s after a live feed, its file and the live feed again, did not show while the search existed: that run on real processes reported 2 s. It was not run again.
 
 **Not fixed.** A file repeats a live stream that is at an unknown offset, which includes the slide show. A search while on standby would hide the probes' time, and was not tried. It would also need ranges that a timeout has cut,
-and a fallback for timestamps that jump backward. A scan of the whole file was removed earlier, because it stopped the stream for as long as it took to read.
+and a fallback for timestamps that jump backward. A bisection with direct reads of the file would need no restarts of the reader. It was not built, because it needs the displaced offsets back that this removal took out.
+A scan of the whole file was removed earlier, because it stopped the stream for as long as it took to read.
 
 The first fix has a cost too: a recording that has a stopped live stream from its first byte continues that stream at its end, so a replay without `--broadcast-id` published nothing.
 That has [its own fix](recording-after-its-live-stream.md).

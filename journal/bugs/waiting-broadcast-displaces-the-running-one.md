@@ -22,6 +22,7 @@ that has seen the other broadcast running now waits (`BroadcastThatStoppedLongAg
 **A regression of the second fix.** A process that started during a dropout of 1 s took that for a long silence, and displaced the match (`core4_waiting_broadcast_start_displaces_match`, 6 of 8 streams). Both fixes had ignored the age of the newest commit.
 A new process now counts the silence from where the segment after that commit would have ended. An outage of the pool makes a commit older than the input, so a file counts from its own first contact, as does any input if the seeders cannot date the commit.
 A commit that is over 30 s old delays nothing (`BroadcastThatStartsDuringADropoutOfTheRunningOneWaits`). A process that reaches restarted seeders before any of them has a commit still begins at once, as the pool's first publisher must.
+On real processes, the dropout then displaced 0 of 8 streams, and the restart 1 of 8 (`KnownIssueBroadcastThatReachesRestartedSeedersFirstDisplacesTheRunningOne`). A wait there would cost every first live stream its start.
 
 **What remains.** If the running broadcast's publishers are all in the minority, the waiting one begins, as it must if they have failed. A displaced file then follows it. Once, after two restarts of the pool, a displaced live broadcast continued its own
 timeline, and a viewer reported a gap of 20 s for 11 s. That was not traced, and the displacement that led to it no longer occurs there.

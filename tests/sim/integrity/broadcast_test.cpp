@@ -140,6 +140,19 @@ TEST(BroadcastTest, BroadcastThatStartsDuringADropoutOfTheRunningOneWaits) {
   }
 }
 
+TEST(BroadcastTest, KnownIssueBroadcastThatReachesRestartedSeedersFirstDisplacesTheRunningOne) {
+  SuccessionPlan plan{.publishers = {make_broadcast(1, kNetwork, -1s, 40s), make_broadcast(2, kFile, 9s, 40s)},
+                      .outage_start_time = 8s,
+                      .outage_end_time = 11s,
+                      .viewer_start_time = 15s};  // A running viewer may report the last commit in time.
+  plan.publishers[0].disconnect_time = 8s;
+  plan.publishers[0].reconnect_time = 12200ms;
+  const SuccessionResult result = simulate_succession(plan);
+  EXPECT_GT(sum_published_duration(result, 2), 0s) << result.log;
+  EXPECT_LE(sum_published_duration(result, 2), 9s) << result.log;
+  GTEST_SKIP() << "expected failure: the running broadcast is discarded";
+}
+
 TEST(BroadcastTest, BroadcastThatStoppedLongAgoDoesNotDelayTheNext) {
   for (const InputKind kind : {kPipe, kNetwork}) {
     SuccessionPlan plan{.publishers = {make_broadcast(1, kNetwork, -1s, 30s), make_broadcast(2, kind, 15s, 6s)},
