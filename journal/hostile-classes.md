@@ -50,3 +50,16 @@ The checker counts them because it assumes that publication takes no time. Fixin
 **The join is new.** A viewer starts at most as far back as the first segment of the newest epoch, because no record says where the previous epoch began. With a live delay of 10 s, one that joins 0.3 s after a takeover plays 9 s later.
 The checker counts the segments from 5 s after the join on. At the default delay, the wait is under those 5 s. Starting at `previous_epoch_last_segment` and earlier would need that epoch's clock and start, and was not attempted.
 `KnownIssueTest.JoinAfterATakeoverWaitsForMostOfALongLiveDelay` shows it.
+
+## The skips of the search with changing links
+
+10a39a90 skips 15 of 2,313,138 segments on the 600 seeds from 9910001, against a target of 2. Each of those ten scenarios has short queues at its seeders' uplinks:
+
+| seeders' queue | scenarios | skipped |
+| --- | --- | --- |
+| 3 ms | 127 | 14 of 491,547 |
+| 5 ms | 124 | 1 of 464,042 |
+| 20 ms or more | 349 | 0 of 1,357,549 |
+
+The first guess, a slow or lossy seeder, was wrong. In six of the ten, the first skip precedes every fault, and in five it is due within 8.2 s of the stream's start.
+With those caps of 18 to 54 Mbit/s, such a queue holds 5 to 14 packets, so this fits `KnownIssueTest.NewViewersSkipBehindShortSeederQueues`: a seeder's bursts overflow its own queue until its viewers have measured that. No viewer was traced, and no fix was attempted.

@@ -109,4 +109,4 @@ These are simulated, on fresh seeds, with the code of 86f5a186. 0.4.0 did not ru
 | `hostile`, 400 seeds from 9920001 | 26 scenarios: `recovery` 24 and `deadline` 3. 0.3.0 had 21 on other seeds. | About 10 |
 
 The three `deadline` seeds are 9920151, 9920354 and 9920393. Viewers report 1 s more than is missing, after losses of 23 to 39 s, and 0.4.0 has as many violations on them. The cause was [an end marker without a commit](bugs/uncommitted-end-marker-counted-as-media.md).
-Seven of the ten scenarios with changing links have a slow, lossy or changing seeder. On the same 600 seeds, 853588a2 skips 11, in 7 scenarios. The `brief` search did not run with browsers or named streams.
+All ten scenarios with changing links have [seeder queues of 5 ms or less](hostile-classes.md#the-skips-of-the-search-with-changing-links). On the same 600 seeds, 853588a2 skips 11, in 7 scenarios. The `brief` search did not run with browsers or named streams.

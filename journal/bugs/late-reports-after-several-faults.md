@@ -13,7 +13,7 @@ Of 1,000 seeds from 3300001, seven break `deadline` by a late or missing report,
 
 ## A viewer that resumes beside a restarted site
 
-The scenario of `SplitTest.KnownIssueViewerThatResumesBesideARestartedSiteReportsLate` breaks `deadline` on 9 of 60 seeds from 5840001, by 50 to 330 ms.
+The scenario of `SplitTest.KnownIssueViewerThatResumesBesideARestartedSiteReportsLate` breaks `deadline` on 9 of 60 seeds from 5840001, by up to 280 ms.
 
 **Cause, on seed 5840004.** The viewer knows where an old epoch's open segment begins. A successor publishes from two segments earlier, so that entry leaves as redundant. The viewer reports the successor's two segments, and then has no entry
 for the open one's media. `report_unreplaced_media` covers only media up to a known position, so the report waits for the next Status, which takes 1.2 s after a long pause.
