@@ -42,3 +42,40 @@ No event file of 0.1.0 or 0.2.0 is a fixture: all three releases write each line
 | A glossary | Most pages used "commit", "grant", "sender" or "fed" without a definition. |
 
 Reading the pages against each other found one false claim: the threat model said that an issuer key with scopes can revoke any token.
+
+## The edit for 0.4.1
+
+The fixes of 0.4.1 had each added a sentence to some page. A model read all pages against each other, the changelog, `--help` and the list of expected failures. It read the code only where two pages differed.
+
+- Passages with several cases became lists or tables: a seeder's health, the page's formats, broadcast IDs, a standby's limits, the message budget and eleven known issues.
+- The runbook had no order for upgrading publishers, and four procedures in table cells.
+- One **Test** line was wrong. "Skipped durations can be wrong after a break" does have an expected failure.
+
+### Figures that were measured again
+
+Each ran once at commit 10a39a90, with real processes on nine cores of a busy machine.
+
+| figure | before 0.4.1 | now |
+| --- | --- | --- |
+| The players' delay beyond the live delay | Under 0.1 s for mpv and ffplay, 0.3 to 0.4 s for the page, and 3 to 4 s for HLS (0.1.0) | None for the first three, and 2.2 to 2.3 s for HLS |
+| Skips at 0.1% input loss, with keyframes 1 and 2 s apart | 14% and 28% | 16% and 27% |
+| The slowest start in `surge` | 2,203 ms | 2,352 ms. Both exceed the scenario's limit of 2,000. |
+| The 99th percentile of a paced join in `switching`, on its two kinds of link | 1,996 and 2,700 ms, without a lead | 1,909 ms on both |
+
+### Figures of 0.4.0 and earlier that left the manual
+
+- A publisher of 3,000 seeders needed about a fifth of a core.
+- The session log took about 0.6% of a seeder's CPU time. `audience-report` read a million fans in 26 s and 830 MiB, on four cores.
+- Before seeders restarted BBR, WebSocket viewers on 20 Mbit/s skipped 2 of 29,882 segments at 5% loss and 150 ms, and 2 of 421 at 10% and 100 ms.
+- `bench/streams.py` gave 132, 176 and 169 microseconds for a viewer-second with one stream, and 176, 214 and 194 with 50. The latter runs skipped 0 of 70,909, 10,887 of 67,149 and 244 of 68,917 segments.
+
+In `scenarios/fifty_streams.toml`, a third of 345 viewers moves to the smallest of 50 streams while one of three sites fails with its publishers.
+These are `braidcast lab` runs with real processes on ten cores of a virtual machine. No run had a violation or a viewer that never started.
+
+| `--seed` | skipped | copies of a stream per site | from a switch to the first played segment, median and p99 in ms |
+| --- | --- | --- | --- |
+| 8101 | 0 of 16,140 | 3.3 | 629, 1,589 |
+| 8102 | 0 of 16,104 | 3.4 | 772, 1,898 |
+| 8103 | 0 of 16,070 | 3.0 | 704, 1,976 |
+
+Each run has about 110 switches, and the slowest took 3.1 s. The scenario needs about eight cores: on six busy ones, one run in three skipped 44 segments and broke `recovery`.
