@@ -24,6 +24,9 @@ A new process now counts the silence from where the segment after that commit wo
 A commit that is over 30 s old delays nothing (`BroadcastThatStartsDuringADropoutOfTheRunningOneWaits`). A process that reaches restarted seeders before any of them has a commit still begins at once, as the pool's first publisher must.
 On real processes, the dropout then displaced 0 of 8 streams, and the restart 1 of 8 (`KnownIssueBroadcastThatReachesRestartedSeedersFirstDisplacesTheRunningOne`). A wait there would cost every first live stream its start.
 
+That fix has a cost, which a tester measured on real processes. A live broadcast that starts under 1 s after the previous publisher's exit has its first commit after 2.2 s instead of 0.55 s.
+Viewers with a delay of 2 s then skip its first 1 to 2 s, and in some runs on a busy machine those with the default delay skipped one segment. The skips are reported, and a displaced match is worse.
+
 **What remains.** If the running broadcast's publishers are all in the minority, the waiting one begins, as it must if they have failed. A displaced file then follows it. Once, after two restarts of the pool, a displaced live broadcast continued its own
 timeline, and a viewer reported a gap of 20 s for 11 s. That was not traced, and the displacement that led to it no longer occurs there.
 

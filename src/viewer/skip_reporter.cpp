@@ -495,7 +495,7 @@ void SkipReporter::report_skip(SkippedEvent event) {
     played->second.reported_duration += event.duration;
   // A viewer's first stream begins at its first keyframe. Before a later one, the gap includes that media.
   if (cursor_.last_segment == 0 && event.reason == SkipReason::kNoKeyframe &&
-      (!has_played_ || event.duration <= kMaxEstimateError))
+      (!has_played_ || cursor_.position <= kMaxEstimateError))
     return;
   cursor_.last_segment = event.segment;
   ++skipped_count_;

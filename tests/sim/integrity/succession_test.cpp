@@ -317,6 +317,18 @@ TEST(SuccessionTest, FileStandbyIsNotDueBeforeTheShortSegmentsOfItsPredecessor) 
   }
 }
 
+TEST(SuccessionTest, ShortSegmentsBeforeTheFirstKeyframeOfTheNextStreamAreSkips) {
+  const PublisherPlan feed{.start_time = 12400ms, .input_duration = 30s, .encoder = 1, .segment_duration = 80ms};
+  const SuccessionResult result =
+      simulate_succession({.publishers = {{.kind = kFile, .start_time = 0s, .input_duration = 4s}, feed},
+                           .duration = 24s,
+                           .keyframe_interval = 3s,
+                           .viewer_outlives_stream = true});
+  ASSERT_EQ(result.gaps.size(), 1U) << result.log;
+  EXPECT_GT(result.gaps[0].min_duration, 1s);
+  EXPECT_LE(abs(result.skipped_duration - result.gaps[0].min_duration), 100ms) << result.log;
+}
+
 TEST(SuccessionTest, FallbackFileTakesOverFromALiveFeedWithoutDelay) {
   const SuccessionResult result =
       simulate_succession({{{.start_time = 3s, .kill_time = 9500ms},
