@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "fetch/reliable/reliable_selection.h"
 #include "fetch/schedule/segment_selection.h"
 #include "fetch/switch_backlog.h"
 #include "viewer/rate_shares.h"
@@ -175,10 +176,11 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
   if (origin && std::cmp_less(newest.segment - newest.epoch, kMaxInitialDuration / newest.target_duration)) {
     // Only a commit shows the stream's rate, but a short live delay leaves no time to wait for it. That commit
     // also shortens an automatic delay to what a download needs that has not waited.
-    const bool can_wait =
-        !adapts_live_delay_ &&
-        state.compute_round_count(std::max(now, origin->ingest_time + segment_duration) + transfer_duration,
-                                  schedule_.compute_deadline(origin->ingest_time)) >= 3;
+    const TimePoint end_time = origin->ingest_time + segment_duration;
+    const TimePoint first_deadline = schedule_.compute_deadline(origin->ingest_time);
+    const bool can_wait = !adapts_live_delay_ &&
+                          state.compute_round_count(std::max(now, end_time) + transfer_duration, first_deadline) >= 3 &&
+                          (!state.has_reliable_senders || can_start_after_commit(state, first_deadline - end_time));
     return can_wait && published_.segment == 0 ? std::nullopt : std::optional(newest.epoch);
   }
 

@@ -86,7 +86,12 @@ SegmentForecasts ReliableScheduler::select_segments(TimePoint now, const RateAll
                                                         : SkipReason::kIncomplete;
 
   const SegmentForecasts forecasts = forecast_segments(now, state_);
-  SegmentForecasts selection = select_reliable_segments(now, state_, forecasts, std::min(link_rate, granted_rate));
+  SegmentForecasts selection = select_reliable_segments(now, state_, forecasts, std::min(link_rate, granted_rate),
+                                                        now - std::min(idle_start_time_, now));
+  const bool is_idle = !forecasts.empty() && std::ranges::all_of(selection, [](const SegmentForecast& forecast) {
+    return forecast.download->first_request_time == kNever;
+  });
+  idle_start_time_ = is_idle ? std::min(idle_start_time_, now) : kNever;
   for (const SegmentForecast& forecast : forecasts) {
     const SegmentNumber segment = forecast.download->get_segment();
     const bool is_selected = std::ranges::count(selection, forecast.download, &SegmentForecast::download) > 0;

@@ -42,6 +42,7 @@ class ReliableScheduler {
   JobTable& jobs_;
   SenderRotation rotation_{kRangesPerTurn};
   double phase_;
+  TimePoint idle_start_time_ = kNever;  // Since when no selected segment has a request.
   bool is_window_full_ = false;
 };
 

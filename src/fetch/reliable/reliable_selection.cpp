@@ -15,6 +15,7 @@ constexpr double kInitialRateFraction = 0.8;
 constexpr double kContinuedRateFactor = 1.3;
 // A new viewer loses nothing by starting a segment later, and does not know its loss yet.
 constexpr int kStartupRttCount = 7;
+constexpr int kCommitRttCount = 2;  // From a segment's end until a viewer has its commit, after a retransmission.
 // A link with less queued beyond its round trip is about to idle. It then gets a segment with this much ingest left.
 constexpr Duration kIdleQueueDuration = 100ms;
 constexpr Duration kMinProbeIngestTime = 300ms;
@@ -45,6 +46,16 @@ LinkForecast forecast_link(TimePoint now, const FetchState& state, DataRate rate
           .count_queued_packets = [now, &state](const Path& /*path*/, const PendingJob& job) {
             return count_job_packets(now, state, job);
           }};
+}
+
+// Whether a new viewer may find a segment with more time left than `forecast`, and loses nothing by waiting for it.
+bool gains_by_later_start(const FetchState& state, const SegmentForecast& forecast, Duration idle_duration) {
+  const Subscription& subscription = state.subscription;
+  const SegmentNumber segment = forecast.download->get_segment();
+  // A viewer that has awaited the stream has no latest start time, and would report its first segment as skipped.
+  if (subscription.latest_start_time == kDistantPast && segment == subscription.newest_epoch) return false;
+  // A whole segment duration has offered nothing better than the newest segment, and the next one would not either.
+  return idle_duration <= subscription.profile.get_segment_duration() || segment < subscription.newest_segment;
 }
 
 }  // namespace
@@ -81,8 +92,14 @@ int compute_window_size(TimePoint now, const FetchState& state) {
   return static_cast<int>(state.delivery.get_rate(rtt) * duration / kMaxIpPacketSize);
 }
 
+bool can_start_after_commit(const FetchState& state, Duration time_left) {
+  return state.subscription.profile.get_segment_duration() +
+             (kCommitRttCount + kStartupRttCount) * state.shortest_rtt <=
+         time_left;
+}
+
 SegmentForecasts select_reliable_segments(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts,
-                                          DataRate rate) {
+                                          DataRate rate, Duration idle_duration) {
   if (!state.policy.whole_skips) return forecasts;
   SegmentForecasts candidates;
   std::ranges::copy_if(select_by_host_load(now, state, forecasts), std::back_inserter(candidates),
@@ -107,9 +124,8 @@ SegmentForecasts select_reliable_segments(TimePoint now, const FetchState& state
       // An idle link costs nothing, and only packets can show that it has become faster.
       const bool is_probe = kMaxIpPacketSize * queued_count < rate * (state.shortest_rtt + kIdleQueueDuration) &&
                             now < forecast.end_time - kMinProbeIngestTime;
-      is_feasible =
-          is_probe ||
-          now + duration + scale_duration(state.shortest_rtt, has_started ? 1 : kStartupRttCount) < download.deadline;
+      const int rtt_count = !has_started && gains_by_later_start(state, forecast, idle_duration) ? kStartupRttCount : 1;
+      is_feasible = is_probe || now + duration + state.shortest_rtt * rtt_count < download.deadline;
     }
     if (!is_feasible) continue;
     queued_count += missing_count;

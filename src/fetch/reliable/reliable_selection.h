@@ -12,8 +12,13 @@ namespace braidcast {
 // How many packets may be outstanding.
 [[nodiscard]] int compute_window_size(TimePoint now, const FetchState& state);
 
+// Whether a segment with `time_left` after its end still has a new viewer's reserve when its commit arrives.
+[[nodiscard]] bool can_start_after_commit(const FetchState& state, Duration time_left);
+
 // An earliest-deadline-first feasibility test. Returns the `forecasts` that can arrive in time at `rate`.
+// `idle_duration` is how long the viewer has known of segments and requested none.
 [[nodiscard]] SegmentForecasts select_reliable_segments(TimePoint now, const FetchState& state,
-                                                        const SegmentForecasts& forecasts, DataRate rate);
+                                                        const SegmentForecasts& forecasts, DataRate rate,
+                                                        Duration idle_duration);
 
 }  // namespace braidcast

@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kStepDuration = 5ms;  // Also the delay of each link.
 constexpr DataSize kTcpHeaderSize{46};   // A packet's share of the headers of IP, TCP and TLS.
 constexpr int kChunksPerSegment = 5;
-constexpr Duration kChunkDuration = Duration{1s} / kChunksPerSegment;
 
 }  // namespace
 
@@ -23,6 +22,7 @@ void NodeNetwork::start_publisher(int port, char label, PublisherConfig config) 
   host.label = label;
   config.entropy = draw_entropy();
   config.unix_time_offset += kUnixTimeOffset;
+  config.segment_duration = segment_duration_;
   host.node = std::make_unique<Publisher>(config, host);
 }
 
@@ -44,9 +44,11 @@ Viewer& NodeNetwork::start_viewer(int port, const std::vector<int>& seeder_ports
 }
 
 TcpLinkModel& NodeNetwork::start_websocket_viewer(int port, const std::vector<int>& seeder_ports,
-                                                  const TcpLinkProfile& link, std::uint64_t random_seed) {
+                                                  const TcpLinkProfile& link, std::uint64_t random_seed,
+                                                  int live_delay_ms) {
   Host& host = replace_host(port);
   ViewerConfig config{.token = issue_viewer_token(kKey, 1, 0), .entropy = draw_entropy()};
+  set_live_delay(config, live_delay_ms);
   config.has_sessions = true;
   config.transport = Transport::kWebSocket;
   std::ranges::transform(seeder_ports, std::back_inserter(config.websocket_urls), make_websocket_url);
@@ -66,7 +68,8 @@ void NodeNetwork::advance_time(Duration duration) {
     }
     for (auto& [port, host] : hosts_) {
       if (!host.is_running()) continue;
-      if (host.label != 0 && now_.time_since_epoch() % kChunkDuration == 0s) ingest_chunk(host);
+      if (host.label != 0 && now_.time_since_epoch() % (segment_duration_ / kChunksPerSegment) == 0s)
+        ingest_chunk(host);
       if (host.node->get_next_timeout() <= now_) host.node->process_timeouts(now_);
     }
   }
@@ -81,14 +84,14 @@ Secret NodeNetwork::draw_entropy() { return derive_secret(Secret{}, std::to_stri
 
 void NodeNetwork::ingest_chunk(Host& host) {
   auto& publisher = static_cast<Publisher&>(*host.node);
-  const bool is_boundary = now_.time_since_epoch() % 1s == 0s;
+  const bool is_boundary = now_.time_since_epoch() % segment_duration_ == 0s;
   if (host.chunk_count == 0 && !is_boundary) return;
   if (host.chunk_count++ > 0 && is_boundary) {
     // Each label has its own encoder clock. A feed without timestamps would be an endless still picture.
     const auto timestamp = static_cast<MediaTimestamp>((now_.time_since_epoch() + host.label * 1min) * 90 / 1ms);
     const bool has_keyframe = (host.chunk_count / kChunksPerSegment - 1) % keyframe_interval_ == 0;
-    publisher.finish_segment(now_, {.starts_with_keyframe = has_keyframe, .is_end_of_stream = host.is_input_ending}, 1s,
-                             timestamp);
+    publisher.finish_segment(now_, {.starts_with_keyframe = has_keyframe, .is_end_of_stream = host.is_input_ending},
+                             segment_duration_, timestamp);
     if (host.is_input_ending) host.label = 0;
   }
   if (host.segment_size == 0) host.chunk_count = 0;

@@ -46,7 +46,9 @@ class NodeNetwork {
                        const ViewerToken& token = issue_viewer_token(kKey, 1, 0));
   // Its seeders need `make_websocket_url(port)`. Returns its link.
   TcpLinkModel& start_websocket_viewer(int port, const std::vector<int>& seeder_ports, const TcpLinkProfile& link,
-                                       std::uint64_t random_seed);
+                                       std::uint64_t random_seed, int live_delay_ms = 4000);
+  // Precedes start_publisher. `duration` is a multiple of 25 ms.
+  void set_segment_duration(Duration duration) { segment_duration_ = duration; }
   void set_segment_size(std::size_t size) { segment_size_ = size; }
   // For one publisher. A size of 0 pauses its encoder. Call it at a whole second.
   void set_segment_size(int port, std::size_t size) { hosts_.at(port).segment_size = size; }
@@ -94,6 +96,7 @@ class NodeNetwork {
   int start_count_ = 0;
   std::set<std::pair<int, int>> blocked_links_;
   std::size_t segment_size_ = 18'800;
+  Duration segment_duration_ = 1s;
   int keyframe_interval_ = 1;
   std::multimap<TimePoint, RoutedDatagram> in_flight_;  // By arrival time.
   std::map<int, Host> hosts_;
