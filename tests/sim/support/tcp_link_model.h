@@ -23,8 +23,12 @@ class TcpLinkModel {
 
   // Returns when the application at the other end of the connection with `seeder_port` gets the datagram.
   TimePoint transmit_datagram(TimePoint now, int seeder_port, bool is_downlink, DataSize size) {
+    // The retransmission timeout doubles with each attempt in an outage.
+    Duration delay{};
+    for (Duration timeout = profile_.rtt + kMinRetransmissionTimeout; now + delay < outage_end_time_; timeout *= 2)
+      delay += timeout;
+    delay += profile_.rtt / 2;
     int transmission_count = 1;
-    Duration delay = profile_.rtt / 2;
     // The first loss shows in the next acknowledgements, and each further one takes a timeout.
     for (; random_.draw_bernoulli(profile_.loss_ratio); ++transmission_count)
       delay += transmission_count == 1 && is_downlink ? profile_.rtt * 5 / 4 : profile_.rtt + kMinRetransmissionTimeout;
@@ -37,6 +41,7 @@ class TcpLinkModel {
   }
 
   void set_profile(const TcpLinkProfile& profile) { profile_ = profile; }
+  void start_outage(TimePoint end_time) { outage_end_time_ = end_time; }
   [[nodiscard]] DataSize get_downlink_size() const { return downlink_size_; }
 
  private:
@@ -45,6 +50,7 @@ class TcpLinkModel {
   TcpLinkProfile profile_;
   Random random_;
   TimePoint idle_time_{};
+  TimePoint outage_end_time_ = kDistantPast;
   DataSize downlink_size_;
   std::map<std::pair<int, bool>, TimePoint> delivery_times_;
 };
