@@ -59,3 +59,6 @@ A switch's single times overlap entirely, from 250 to 344 ms. The native gain of
 Clean links and Firefox were measured only with 117309b6, on another machine of that kind, so they compare only roughly with 0.4.0 at bc77d482, whose medians are in parentheses: native 7,864, 7,448 and 7,341 (7,252), Chromium 1,420, 1,452 and 1,315 (1,303),
 WebSocket 1,097, 1,111 and 1,046 (965), nginx 1,054, 1,019 and 1,188 (1,009), and Firefox on the match's links 973, 920 and 1,030 (1,031). No run skipped a segment. Two earlier series had skips for a cause that was never traced: one run of 0.4.0 with 6,148 native viewers
 (14,681 of 141,984), and WebTransport on a busy Emerald Rapids machine with the core 82% busy (2,124 of 61,426).
+
+In the simulator, on fresh seeds of 10a39a90, the largest overheads are up to 0.8 points above those that the manual had for a9b1805: 18.8% against 18.3% in `worst_link`, and 12.8% against 12.0% in `mid_segment_death`. That of `match` is unchanged, and
+that of `low_delay_worst_link` fell from 36.0 to 33.8%. The seeds differ, and a9b1805 predates 0.4.0, so this is no cost of this round alone. Its larger samples were 0 of 3,119,505 in `mid_segment_death`, 0 of 3,100,493 in `worst_link`, and 3 of 3,057,460 in `low_delay_worst_link`.
