@@ -492,3 +492,6 @@ The same model read the removed lines of their tests. All that are not listed ar
 | --- | --- |
 | `BacklogAtTheEndOfASplitBreaksRecovery` runs one seed instead of up to 16, and is no longer strict. | Stricter in its skips, 8 instead of 56. It no longer fails once its bug is fixed, and it does not look for another seed. |
 | The test of a waiting viewer that misses an unended broadcast requires a gap of unknown length, where its expected failure required 7 s of skips. | Accepted: the loss is now reported, and no commit gives its length. It permits one played segment fewer. |
+
+A further model, which did not write it, judged 9a76d84e. `BacklogAtTheEndOfASplitBreaksRecovery` is no longer strict, so it would not notice a complete fix. Its bound fell from 56 skips to 8, and the new ordinary test
+permits 8 on four seeds together. That is stricter in what the product may do.

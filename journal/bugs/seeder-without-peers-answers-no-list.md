@@ -9,4 +9,6 @@ its first token expired, because its renewal was never confirmed. It was a regre
 
 **Cost.** Such a seeder lists only the default stream if it restarts while cut off from its publisher, as 0.4.0 does. A pool with named streams has `--peers`.
 
-**Test.** `SeederReportTest.SeederWithoutPeersListsTheDefaultStreamBeforeItsPublisherRuns`.
+A second tester showed that cost on real processes, so it is a known issue.
+
+**Tests.** `SeederReportTest.SeederWithoutPeersListsTheDefaultStreamBeforeItsPublisherRuns`, and the expected failure `KnownIssueRestartedSeederWithoutPeersListsNoNamedStream`.

@@ -148,7 +148,7 @@ class Seeder : public Node {
   std::vector<StreamNumber> referred_streams_;  // The server has content for them, and the seeder no replica.
   DataSize unchecked_size_limit_;          // Of the media that it may receive before it must check its memory again.
   TimePoint contact_start_time_ = kNever;  // Since when it hears other servers.
-  // From then until its first contact, it answers from its own catalog, because no other seeder can know better.
+  // From then until its first contact, it answers from its own catalog, because the whole pool may be in that state.
   std::optional<TimePoint> first_contact_timeout_;
   std::uint64_t applied_catalog_change_count_ = 0;
   std::uint64_t started_replica_count_ = 0;

@@ -175,6 +175,15 @@ TEST_F(SeederReportTest, SeederWithoutPeersListsTheDefaultStreamBeforeItsPublish
   EXPECT_THAT(get_observations(kViewerPort).stream_lists.at(0).streams, ElementsAre(StreamListEntry{}));
 }
 
+TEST_F(SeederReportTest, KnownIssueRestartedSeederWithoutPeersListsNoNamedStream) {
+  publish_stream(0);
+  advance_time(5s);
+  start_seeder(50, {.publishers = {make_endpoint(99)}});
+  advance_time(3s);
+  const std::vector<StreamListEntry> streams = list_streams({50});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(streams, testing::Contains(match_live_flag(true))), "streams");
+}
+
 TEST_F(SeederReportTest, SeederWithoutTheDefaultStreamRefersItsViewers) {
   for (int port = 3; port <= 8; ++port) restart_seeder(port, {.publishers = {make_endpoint(kPublisherPort)}});
   restart_seeder(9);
