@@ -354,6 +354,10 @@ export class BraidcastPlayer extends EventTarget {
       case 'skipped':
         this.#sourceSelector.recordSkip();
         break;
+      case 'ended':
+        // Its last segments may have been skipped, and a final playlist must not supply them later.
+        if (this.#hasPlayed && !this.#fallback) this.#livePlayer?.endMedia();
+        break;
       case 'streams':
         this.streams = detail.streams;
         this.#selectFirstStream(this.streams.filter((stream) => stream.is_live).map(({ name }) => name));

@@ -100,7 +100,7 @@ export class HlsFallback {
   }
 
   get motionState() {
-    if (this.#player.isPlaying) return 'playing';
+    if (this.#player.isPlaying) return this.#state === 'ended' ? 'ending' : 'playing';
     return this.#player.isPaused ? 'paused' : 'stalled';
   }
 

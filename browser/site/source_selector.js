@@ -3,7 +3,7 @@
 //
 //   source   left when
 //   viewer   It has played nothing for FALLBACK_TIMEOUT_MS, for a cause that HLS may not have.
-//   hls      The viewer plays a keyframe. While HLS has a picture, it must have played several segments in a row.
+//   hls      The viewer plays a keyframe. While a live playlist plays, it must have played several segments in a row.
 //            If the keyframe repeats HLS media, HLS is suspended until a later one. It resumes if the viewer stops before that.
 
 // A network that blocks both transports, or whose MTU is too small for media packets, gives no error. HLS is about this
@@ -50,14 +50,15 @@ export class SourceSelector {
   /**
    * @param {number} now
    * @param {boolean} startsWithKeyframe
-   * @param {'playing' | 'paused' | 'stalled' | undefined} hlsState
+   * @param {'playing' | 'ending' | 'paused' | 'stalled' | undefined} hlsState It is 'ending' while a final playlist plays.
    * @param {boolean} repeatsHls Whether the segment begins before the end of the HLS media.
    */
   recordPlay(now, startsWithKeyframe, hlsState, repeatsHls = false) {
     this.#fallbackTime = now + FALLBACK_TIMEOUT_MS;
     this.#hasReceivedMedia = true;
     const isSteady = ++this.#consecutiveSegmentCount >= MIN_RETURN_SEGMENT_COUNT;
-    if (!startsWithKeyframe || !(this.isHlsSuspended || hlsState === 'stalled' || (hlsState === 'playing' && isSteady))) return;
+    const lacksNewMedia = this.isHlsSuspended || hlsState === 'stalled' || hlsState === 'ending';
+    if (!startsWithKeyframe || !(lacksNewMedia || (hlsState === 'playing' && isSteady))) return;
     this.isHlsSuspended = repeatsHls;
     if (!repeatsHls) this.source = 'viewer';
   }

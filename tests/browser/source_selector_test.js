@@ -42,6 +42,11 @@ test('a stalled HLS picture is left at the first keyframe, and a paused one neve
   assert.equal(findReturnIndex('KKKK', 'paused'), -1);
 });
 
+test('a final playlist is left at the first keyframe, since it cannot have the next stream', () => {
+  assert.equal(findReturnIndex('K', 'ending'), 0);
+  assert.equal(findReturnIndex('x-K', 'ending'), 2);
+});
+
 function createSuspendedSelector() {
   const selector = new SourceSelector(0);
   selector.selectHls();
