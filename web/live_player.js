@@ -104,8 +104,8 @@ export class LivePlayer {
   /**
    * `lastFrame` is a canvas that covers `video` while that has no picture. `handleCue` gets each SCTE-35 cue as it is played.
    * `handleStall` is called after the picture has stood for another reason than a pause, a fan's seek or a break in the media.
-   * `handleJump` is called when playback passes over media that it has, other than by a fan's seek, and for each segment with
-   * pictures that lack their keyframe.
+   * `handleJump` is called when playback passes over media that it has, other than by a fan's seek, for each segment with
+   * pictures that lack their keyframe, and for the time that a move to HLS omits.
    * @param {HTMLVideoElement} video
    * @param {{lastFrame: HTMLCanvasElement, handleCue?: (cue: TimedCue, programTimeMs: number | null) => void,
    *   handleStall?: (duration: number) => void, handleJump?: (position: number, duration: number) => void}} options
@@ -254,9 +254,18 @@ export class LivePlayer {
    * Whether `segment`, as the first of a new source, would follow the unfinished media of the previous one.
    * @param {Partial<Segment>} segment
    */
-  continuesPreviousSource({ program_time_ms: programTimeMs }) {
-    const intervalMs = programTimeMs - (this.#timeline.findProgramTimeMs(this.#timeline.end) ?? NaN);
-    return this.#hasNewSource && !this.#timeline.hasEnded && intervalMs >= -MIN_OVERLAP_MS && intervalMs < MAX_OVERLAP_MS;
+  continuesPreviousSource(segment) {
+    const intervalMs = this.#measureSourceIntervalMs(segment);
+    return intervalMs >= -MIN_OVERLAP_MS && intervalMs < MAX_OVERLAP_MS;
+  }
+
+  /**
+   * Returns the time from the unfinished media of the previous source to `segment`, as the first of a new one, or else NaN.
+   * @param {Partial<Segment>} segment
+   */
+  #measureSourceIntervalMs({ program_time_ms: programTimeMs }) {
+    const timeline = this.#timeline;
+    return this.#hasNewSource && !timeline.hasEnded ? programTimeMs - (timeline.findProgramTimeMs(timeline.end) ?? NaN) : NaN;
   }
 
   /** @param {Partial<Segment>} segment */
@@ -278,6 +287,8 @@ export class LivePlayer {
     const key = `${segment.number} ${segment.program_time_ms}`;
     if (this.#recentKeys.includes(key)) return; // Its source has reconnected.
     this.#recentKeys = [...this.#recentKeys.slice(-MAX_RECENT_SEGMENT_COUNT), key];
+    // A viewer reports its own gaps. HLS has no presentation times, and no such reports.
+    const intervalMs = segment.presentationTime === undefined ? this.#measureSourceIntervalMs(segment) : NaN;
     if (this.#hasNewSource) Object.assign(segment, { is_break: true, continues_video: false, video_frames_before_break: [] });
     this.#hasNewSource = false;
     this.#removeUnplayableVideo(segment);
@@ -298,6 +309,7 @@ export class LivePlayer {
       if (followsEnd && this.#video.ended) this.#destroyWriter();
     }
     this.#controlPlayback();
+    if (intervalMs > MIN_OVERLAP_MS) this.#handleJump(placement ? timeline.breakTime : timeline.end, intervalMs / 1000);
     if (placement?.omittedDuration > 0) this.#handleJump(placement.videoFrames[0]?.time ?? timeline.end, placement.omittedDuration);
   }
 
@@ -401,7 +413,8 @@ export class LivePlayer {
   }
 
   #selectTracks() {
-    return { hasVideo: this.#timeline.hasVideo(this.#position), hasAudio: this.#audioSelector.hasAudio(this.#position) };
+    const hasAudio = this.#audioSelector.hasAudio(this.#position);
+    return { hasVideo: this.#timeline.hasVideo(this.#position) && !(hasAudio && this.#timeline.isPausedBeforeLeadIn(this.#position)), hasAudio };
   }
 
   // An audio track that is no longer needed gets silence.

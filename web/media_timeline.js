@@ -126,6 +126,15 @@ export class MediaTimeline {
     return position < this.videoEnd - 2 * decoderDelay || this.audioEnd < this.videoEnd + decoderDelay + MAX_VIDEO_PAUSE;
   }
 
+  /**
+   * Whether `position` is in a long pause of the video before a keyframe with a lead-in. Only a seek reaches that keyframe,
+   * and a decoder that starts in the pause gets too few pictures to output one.
+   * @param {number} position
+   */
+  isPausedBeforeLeadIn(position) {
+    return position >= this.keyframes[findLaterIndex(this.keyframes, position)]?.pauseTime;
+  }
+
   /** @param {number} position */
   findSegment(position) {
     return findItem(this.#segments, position);
@@ -168,6 +177,7 @@ export class MediaTimeline {
     if (isBreak && segment.start_time === null) return undefined;
     if (isBreak) this.#startPeriod(segment);
     const followsStep = !isBreak && this.#removeClockStep(segment);
+    this.#removeBackwardSteps(segment);
     const hasHadVideo = this.#lastVideoFrame !== null;
     const videoFrames = this.#appendVideo(segment.video_frames);
     const omittedFrames = segment.video_frames.slice(0, segment.video_frames.length - videoFrames.length);
@@ -278,6 +288,37 @@ export class MediaTimeline {
   }
 
   /**
+   * Joins the pictures around each decoding time of `segment` that decreases too little for a break. The decoder continues.
+   * @param {Segment} segment
+   */
+  #removeBackwardSteps(segment) {
+    if (this.#requiresKeyframe || segment.start_time === null) return;
+    const [frames, offset] = [segment.video_frames, this.#offset];
+    const startFrame = frames.find((frame) => frame.decode_time === segment.start_time);
+    let [{ decode_time: previousTime, duration }, videoEnd] = [this.#lastVideoFrame, this.videoEnd];
+    let [totalStep, stepTime] = [0, Infinity];
+    for (const frame of frames) {
+      const overlap = previousTime - (frame.decode_time + offset + totalStep);
+      if (overlap > 0.001 && overlap < MAX_BACKWARD_JUMP) {
+        // The decoding times also decrease where a clip with more reordering begins, whose pictures are on time.
+        const maxStep = frame.is_keyframe && !frame.lead_in ? Math.max(0, videoEnd - (frame.time + offset + totalStep)) : Infinity;
+        totalStep += Math.min(overlap + duration, maxStep);
+        stepTime = Math.min(stepTime, videoEnd);
+      }
+      if (frame === startFrame) segment.start_time += totalStep;
+      Object.assign(frame, { time: frame.time + totalStep, decode_time: frame.decode_time + totalStep });
+      [previousTime, duration] = [frame.decode_time + offset, frame.duration];
+      videoEnd = Math.max(videoEnd, frame.time + offset + duration);
+    }
+    if (totalStep === 0) return;
+    for (const frame of frames) Object.assign(frame, { time: frame.time - totalStep, decode_time: frame.decode_time - totalStep });
+    segment.start_time -= totalStep;
+    this.#offset += totalStep;
+    this.#endPeriod(offset, stepTime + MAX_VIDEO_PAUSE, stepTime + MAX_VIDEO_PAUSE);
+    this.#moveCues(this.cues.splice(findLaterIndex(this.cues, stepTime)), totalStep, stepTime);
+  }
+
+  /**
    * Returns the frames that can be decoded.
    * @param {Frame[]} newFrames
    */
@@ -290,6 +331,9 @@ export class MediaTimeline {
       frame.decode_time += this.#offset;
       frame.startsDecoder = this.#requiresKeyframe || frame.format !== previous.format;
       if (!this.#requiresKeyframe && frame.decode_time > previous.decode_time) previous.duration = frame.decode_time - previous.decode_time;
+      if (this.#requiresKeyframe && previous && frame.lead_in && frame.time > previous.time + MAX_VIDEO_PAUSE) {
+        frame.pauseTime = previous.time - 2 * DECODER_FRAME_COUNT * frame.duration;
+      }
       // Chromium would stop at the hole between a break and a later keyframe, and not continue behind it.
       if (this.#requiresKeyframe && previous && frame.time > this.breakTime + 0.001) previous.duration = frame.time - previous.time;
       if (previous) previous.next = frame;

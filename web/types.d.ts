@@ -38,6 +38,7 @@ interface Frame extends Sample {
   lead_in?: Uint8Array[];
   // MediaTimeline sets these.
   startsDecoder?: boolean;
+  pauseTime?: number; // Of a keyframe with a lead-in: where the long pause of the video before it begins.
   next?: Frame;
   isEvicted?: boolean;
   byteOffset?: number; // Of a keyframe's segment.

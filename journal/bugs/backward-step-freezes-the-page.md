@@ -18,13 +18,13 @@ Real processes, one run each, with 4 s between keyframes:
 **Rejected.** The counter alone, which would cover HEVC and AV1 too. A remultiplexer makes it continue across any splice, and a browser's decoder fails at a missing reference.
 A flag from the publisher would change the signed format.
 
-**Cost.** An unrelated source passes both checks in at most 1 of 256 splices between keyframes, or 1 of 16 behind a remultiplexer. Its pictures are then damaged until the next keyframe, as in any other player.
+**Cost.** An unrelated source passes both checks in about 1 of 256 splices between keyframes, or 1 of 16 behind a remultiplexer. Its pictures are then damaged until the next keyframe.
+[That is a known issue](splice-shows-damaged-pictures.md).
 
 **A second cause.** Another test (`clients4_step_freezes_page_beyond_keyframe`) found a freeze of 4.6 s in Chromium with a keyframe every second, also in 0.4.0. If the keyframe came in a later segment than the break,
 the video had a hole. Chromium stopped at one of 0.2 to 0.3 s, which is too short for the check for evicted media. The last picture now lasts until that keyframe.
 With the continuation above disabled, steps 0.2 and 0.3 s before a keyframe froze for 4.6 s before, and for 0.3 and 0.4 s after.
 
-**Open.** A backward step below 0.5 s is no discontinuity, because B-frames without decoding times look the same. The later pictures then replace the earlier ones with the same times: -0.3 s cost 8 pictures in Firefox,
-and Chromium showed some out of order. Telling the two apart needs the picture order count of each codec. A `todo` test shows it.
+A backward step below 0.5 s is [another bug](short-backward-step-omits-pictures.md).
 
 **Tests.** `DemuxerTest.DiscontinuityNeedsNoKeyframeOnlyIfTheCounterAndTheFrameNumberContinue`, tests/browser/media_timeline_test.js and live_player_test.js.

@@ -20,9 +20,9 @@ const { LivePlayer } = await import('../../web/live_player.js');
 const START_TIME_MS = 1e12;
 
 /** Returns the start times of the media segments that a player with `mediaDuration` seconds downloads from a playlist that never changes. */
-async function listDownloads({ mediaDuration = 3, listStart = 0, hasEnded = true, hasMediaEnded = false }) {
+async function listDownloads({ mediaDuration = 3, listStart = 0, hasEnded = true, hasMediaEnded = false, handleJump }) {
   const makeEmptySegment = (time, fields) => makeSegment(time, { video_frames: [], video_codec: '', ...fields });
-  const player = new LivePlayer(new FakeVideo(), { lastFrame: {} });
+  const player = new LivePlayer(new FakeVideo(), { lastFrame: {}, handleJump });
   player.destroy(); // It still keeps segments, and plays none.
   for (let time = 0; time < mediaDuration; ++time) {
     player.appendSegment(makeEmptySegment(time, { number: time, program_time_ms: START_TIME_MS + 1000 * time }));
@@ -49,5 +49,13 @@ test('a final playlist that continues the media is played once, from the end of 
 test('any other playlist that does not advance is not played', async () => {
   for (const options of [{ mediaDuration: 0 }, { listStart: -100 }, { listStart: 100 }, { hasEnded: false }, { hasMediaEnded: true }]) {
     assert.deepEqual(await listDownloads(options), [], JSON.stringify(options));
+  }
+});
+
+test('the time between the media and the first media segment is reported once', async () => {
+  for (const [options, expectedDurations] of [[{ mediaDuration: 2 }, []], [{ mediaDuration: 3 }, [1]], [{ listStart: 10 }, [7]]]) {
+    const durations = [];
+    await listDownloads({ ...options, handleJump: (position, duration) => durations.push(duration) });
+    assert.deepEqual(durations, expectedDurations);
   }
 });

@@ -151,3 +151,21 @@ test('audio that arrives after its picture has a notice', () => {
     assert.equal(describePlayback({ state: 'playing' }, player).notice, '');
   }
 });
+
+test('only the sound plays in a long pause before a keyframe with a lead-in, and the picture continues there', ({ mock }) => {
+  const addSourceBuffer = mock.method(window.MediaSource.prototype, 'addSourceBuffer');
+  const getFields = (index) => {
+    if (index >= 10 && index < 13) return { is_break: index === 10, video_frames: [] };
+    const { video_frames: frames } = makeSegment(index);
+    if (index === 13) frames[0].lead_in = [new Uint8Array(1)];
+    return { video_frames: frames };
+  };
+  const { video, player, runUntil } = startPlayback({ getFields, age: 0.5 });
+  const hasVideoAt = (position) => {
+    runUntil(position + 3.84);
+    assert.ok(player.isPlaying && Math.abs(video.currentTime - position) < 0.3, `position ${position}`);
+    const { calls } = addSourceBuffer.mock;
+    return calls.some((call) => call.this === calls.at(-1).this && call.arguments[0].startsWith('video'));
+  };
+  assert.deepEqual([9.5, 11, 12.5, 13.6].map(hasVideoAt), [true, false, false, true]);
+});

@@ -5,6 +5,7 @@
 #include <bitstream/mpeg/psi/psi.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <regex>
@@ -214,6 +215,35 @@ TEST(DemuxerTest, ReorderedPicturesWithoutDecodingTimesGetAscendingOnes) {
   }
 }
 
+// Returns the frames of a stream without decoding times, whose timestamps step by -0.3 s at frame 40.
+std::vector<Frame> demux_short_step(std::string_view options) {
+  const std::vector<Frame> frames =
+      demux_stream(run_ffmpeg(fmt::format("{} -t 3 -c:v libx264 {} -f mpegts", kPicture, options))).video;
+  StreamBuilder builder;
+  Bytes media = builder.build_tables();
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    const Duration time = 1ms * (frames[index].presentation_time * 1000 / kTicksPerSecond - (index < 40 ? 0 : 300));
+    append_bytes(media, builder.build_pes(builder.video_pid, time, join_frames({&frames[index], 1})));
+  }
+  return demux_stream(media).video;
+}
+
+TEST(DemuxerTest, ShortBackwardStepIsNotTakenForReordering) {
+  const std::vector<Frame> frames = demux_short_step("-bf 0");
+  ASSERT_THAT(frames, SizeIs(75));
+  for (const Frame& frame : frames) {
+    EXPECT_EQ(frame.decode_time, frame.presentation_time);
+    EXPECT_EQ(frame.duration, kTicksPerSecond / 25);
+  }
+}
+
+// An expected failure. The page finds a step by its decoding time.
+TEST(DemuxerTest, ShortBackwardStepShowsInGeneratedDecodingTimes) {
+  const std::vector<Frame> frames = demux_short_step("-bf 2");
+  ASSERT_THAT(frames, SizeIs(75));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(frames[40].decode_time, frames[39].decode_time), "decode_time");
+}
+
 TEST(DemuxerTest, AacIsMainOnlyIfItsFramesUsePrediction) {
   for (const auto& [options, expected_type] : {std::pair{"-ac 1", 2}, {"-ac 2", 2}, {"-profile:a aac_main", 1}}) {
     SCOPED_TRACE(options);
@@ -356,6 +386,51 @@ TEST(DemuxerTest, DiscontinuityNeedsNoKeyframeOnlyIfTheCounterAndTheFrameNumberC
       EXPECT_GE(std::ssize(result.video_frames), 25 - (continues ? kStepIndex : kKeyframeIndex));
     }
   }
+}
+
+// Returns the frames after a discontinuity from 10 pictures of `first` to those of `second` from `resume_index` on.
+// The continuity counter continues, as behind a remultiplexer.
+std::vector<Frame> demux_splice(const Bytes& first, const Bytes& second, int resume_index) {
+  std::array<Bytes, 2> parts;
+  std::uint8_t counter = 0;
+  for (const bool is_second : {false, true}) {
+    Bytes& part = parts.at(is_second ? 1 : 0);
+    int frame_index = -1;
+    visit_packets(is_second ? second : first, [&](TsPacket packet) {
+      const bool is_video = packet.get_pid() == kVideoPid;
+      if (is_video && packet.starts_unit()) ++frame_index;
+      if (is_second ? frame_index < resume_index : frame_index >= 10) return;
+      append_bytes(part, packet.get_bytes());
+      if (is_video) ts_set_cc(&part[part.size() - kTsPacketSize], counter++);
+    });
+  }
+  Demuxer demuxer({"H.264", "HEVC", "AV1"});
+  demuxer.read_segment(make_segment(parts[0]));
+  return demuxer.read_segment(make_segment(parts[1], {.is_discontinuity = true, .is_end_of_stream = true}))
+      .video_frames;
+}
+
+// An expected failure: the source whose frame_num happens to continue is taken for the same one.
+TEST(DemuxerTest, SpliceBehindARemultiplexerWaitsForAKeyframe) {
+  const auto encode_clip = [](std::string_view filter) {
+    return run_ffmpeg(fmt::format("{} -t 2 -vf {} -c:v libx264 -bf 0 -g 40 -f mpegts", kPicture, filter));
+  };
+  const Bytes first = encode_clip("null");
+  const Bytes second = encode_clip("vflip");
+  int damaged_count = 0;
+  for (int index = 1; index <= 16; ++index)
+    damaged_count += demux_splice(first, second, index).at(0).is_keyframe ? 0 : 1;
+  EXPECT_LE(damaged_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(damaged_count, 0), "damaged_count");
+}
+
+// An expected failure.
+TEST(DemuxerTest, HevcContinuesThroughALongStep) {
+  const Bytes media = run_ffmpeg(
+      fmt::format("{} -t 1 -c:v libx265 -x265-params log-level=none:open-gop=0:scenecut=0 -g 20 -f mpegts", kPicture));
+  const std::size_t frame_count = demux_splice(media, media, 10).size();
+  EXPECT_GE(frame_count, 5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_count, 15), "frame_count");
 }
 
 TEST(DemuxerTest, FormatChangesWithTheSizeAndLevelButNotWithTheBitrate) {
