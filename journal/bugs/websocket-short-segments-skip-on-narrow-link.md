@@ -27,3 +27,6 @@ A and B together remove all skips of six such links in the model of TCP, which d
 The next step would be a finite queue and a congestion window in the model, and requests by prediction for a round trip's worth of segments.
 
 **Test.** `ReliableLimitsTest.KnownIssueShortSegmentsAreSkippedOnANarrowDistantLink` is an expected failure. Its link has 3% loss in place of the queue's drops.
+
+**A lasting form.** A second tester (`fixpage_websocket_join_never_recovers`) used 600 kbit/s of video in 250 ms segments, a 2 s delay, and 1.2 Mbit/s at 100 ms. Six of 12 joining viewers still skipped 36 to 92% after 25 s, and eight of 12 before
+the fix of the start. Viewers that had waited for the stream, or had `auto` or 4 s, skipped none. That is not traced, and had no attempt.
