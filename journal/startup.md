@@ -106,7 +106,7 @@ state, so this cause is inferred for it. A Welcome now counts too, since it ente
 | 5204, with that fix | 6 | 0 of 15,950 | 808, 2,175 |
 | 5205 | 6 | 0 of 15,976 | 660, 1,939 |
 | 5206 | 6 | 44 of 15,955, with 3 `recovery` violations; processes waited up to 0.5 s for a core | 1,537, 4,518 |
-| 8101 to 8103, at a higher priority than all other work | 10 | 0 of 48,314 | See [streams.md](../docs/streams.md#a-crowd-during-the-loss-of-a-site). |
+| 8101 to 8103, at a higher priority than all other work | 10 | 0 of 48,314 | See [manual.md](manual.md). |
 
 Other work kept all cores busy. The real runs' medians are 60 to 400 ms above the simulated one, apart from the overloaded 5206. With CPU time of their own, the last three met 2 s, one of them by only 24 ms.
 
