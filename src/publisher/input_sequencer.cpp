@@ -454,6 +454,8 @@ void InputSequencer::finish_segment(TimePoint now, const InputSegment& segment) 
 }
 
 void InputSequencer::skip_segment(const InputSegment& segment) {
+  // The stream may have resumed on an open segment, whose keyframe flag was not set yet.
+  if (config_.is_input_finite) record_own_input(segment.offset);
   ranges_.record_discard(segment.get_end_offset());
   offset_ = segment.get_end_offset();
   add_segment_gap(segment);

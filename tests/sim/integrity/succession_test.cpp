@@ -1576,6 +1576,17 @@ TEST(SuccessionTest, OmissionOfAPipeAsAPossibleRepeatIsAnError) {
   }
 }
 
+TEST(SuccessionTest, LostStartOfAPipeThatPrecedesTheSeedersIsAnError) {
+  for (const Duration seeder_start_time : {1s, 7s}) {
+    const SuccessionResult result = simulate_succession({.publishers = {{.kind = kPipe, .start_time = -1s}},
+                                                         .outage_start_time = -2s,
+                                                         .outage_end_time = seeder_start_time});
+    const bool is_lost = seeder_start_time > 3s;
+    EXPECT_EQ(sum_published_duration(result) < 12s, is_lost) << result.log;
+    EXPECT_EQ(result.exits.at(0).outcome, is_lost ? InputOutcome::kIncomplete : InputOutcome::kComplete) << result.log;
+  }
+}
+
 TEST(SuccessionTest, LossOfAPipeIsAnErrorEvenIfNoCommitFollows) {
   const SuccessionResult result = simulate_succession(
       {.publishers = {{.kind = kPipe, .shutdown_time = 10s, .input_duration = 20s}}, .outage_start_time = 2s});
