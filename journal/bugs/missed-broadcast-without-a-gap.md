@@ -16,4 +16,8 @@ Found by an independent test (`missed_interrupted_broadcast_has_no_gap`).
 That number is about the Unix time of its epoch, so it shows whether the broadcast was published during the wait, as does the epoch of an idle publisher in a Welcome. The gap then has no maximum.
 A number that is ahead of the clock dates nothing. After a takeover in the next broadcast, or after its end, no commit names the missed one, and it still has no gap.
 
+**A regression of that fix.** A Welcome has no commit either once a stopped broadcast has left the window, and its publisher's epoch then passed for an idle one. Every viewer that joined over 30 s after a match reported a gap before the next
+(`fixcore_waiting_viewer_reports_false_gap`, an independent test). An epoch now counts as idle only if no Welcome for it has `has_open_stream` (`WaitingViewerReportsNoExpiredBroadcastWhosePublisherIsIdle`).
+The cost is that a missed broadcast has no gap if its epoch began before the wait and followed a broadcast without an end.
+
 **Tests.** `TwoStreamTest.GapIsUnknownAfterAMissedBroadcastWithoutAnEnd`, `StreamBoundaryTest.WaitingViewerReportsAGapForAnUnendedBroadcastThatItHasMissedWhole` and `WaitingViewerReportsNoUnendedBroadcastThatStoppedBeforeItsWait`.

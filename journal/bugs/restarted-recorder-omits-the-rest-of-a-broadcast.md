@@ -8,6 +8,9 @@ Found by an independent test on real processes (`core4_restarted_recorder_omits_
 
 A second test (`fixcore_recorder_restarted_in_next_broadcast_omits_rest`) restarted the recorder after the next broadcast had begun, when it gets no such commit. That broadcast names its predecessor's last number, from which the recorder now estimates the rest.
 
-**Limit.** A takeover in either broadcast while the recorder was stopped hides that number. The gap has no maximum then, as always.
+A third (`lastcore_rest_of_broadcast_is_misreported`) showed that the target duration overstates segments that keyframes cut short: 21 s for 12.6 s. The estimate now uses the mean duration if the saved segment is in its timeline's first epoch.
+
+**Open.** A takeover in either broadcast while the recorder was stopped hides that number, and no commit names the length of a broadcast without an end. The gap has no maximum then, as always
+(`KnownIssueRestOfAnUnendedBroadcastWithATakeoverHasNoSkip`).
 
 **Tests.** `ResumedRecordingTest.ReportsTheRestOfAnUnendedBroadcastBeforeTheNext` and `EstimatesTheRestOfAnUnendedBroadcastByTheNumberThatTheNextNames`.

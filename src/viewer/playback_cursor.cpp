@@ -35,7 +35,7 @@ Transition PlaybackCursor::classify_commit(const DatedCommit& candidate) const {
           {missed_gap->min_duration + transition.gap.duration, sum.min_duration, sum.max_duration}};
 }
 
-Duration PlaybackCursor::measure_distance(const DatedCommit& candidate) const {
+Duration PlaybackCursor::measure_distance(const DatedCommit& candidate, Duration timeline_reported_duration) const {
   if (candidate.commit.descriptor.timeline == timeline) return candidate.commit.descriptor.position - position;
   // A file that begins a timeline has waited for its publisher.
   if (!reference && candidate.commit.file_fingerprint != 0 && candidate.commit.previous_run == 0)
@@ -45,7 +45,7 @@ Duration PlaybackCursor::measure_distance(const DatedCommit& candidate) const {
   const Duration distance = estimate_distance(reference->commit, candidate.commit, step) - reported_duration;
   // No report of an earlier stream covers media of the next.
   return begins_next_stream(reference->commit, candidate.commit, step)
-             ? std::max(distance, candidate.commit.descriptor.position)
+             ? std::max(distance, candidate.commit.descriptor.position - timeline_reported_duration)
              : distance;
 }
 

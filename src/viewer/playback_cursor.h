@@ -32,8 +32,9 @@ struct PlaybackCursor {
   // Without a reference, the gap is from where the accounting began.
   [[nodiscard]] Transition classify_commit(const DatedCommit& candidate) const;
   // Estimates the media before `candidate` that is neither played nor reported. Negative if it precedes the cursor.
-  // A commit of another timeline must have its ingest time.
-  [[nodiscard]] Duration measure_distance(const DatedCommit& candidate) const;
+  // A commit of another timeline must have its ingest time. `timeline_reported_duration` is the part of
+  // `reported_duration` that was reported under the numbers of that timeline.
+  [[nodiscard]] Duration measure_distance(const DatedCommit& candidate, Duration timeline_reported_duration = {}) const;
 
   // Relates the cursor to the timeline of `descriptor`, which begins `distance` after it.
   void align_with_segment(const SegmentDescriptor& descriptor, std::optional<TimePoint> segment_time,

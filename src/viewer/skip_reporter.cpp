@@ -24,6 +24,14 @@ bool is_empty_segment(const TimelineEntry& entry) {
          entry.parts.front()->get_manifest().media_size == 0;
 }
 
+// Keyframes can make segments shorter than their target. Only a timeline's first epoch shows the mean.
+Duration estimate_segment_duration(const Commit& commit) {
+  const SegmentDescriptor& descriptor = commit.descriptor;
+  if (descriptor.epoch != descriptor.timeline) return descriptor.target_duration;
+  const auto segment_count = static_cast<std::int64_t>(descriptor.segment - descriptor.epoch + 1);
+  return std::min<Duration>(commit.get_end_position() / segment_count, descriptor.target_duration);
+}
+
 }  // namespace
 
 void SkipReporter::resume_from_cursor(const PlaybackCursor& cursor) {
@@ -242,7 +250,7 @@ void SkipReporter::report_rest_of_saved_broadcast(const TimelineEntry& entry) {
   if (const SegmentNumber count = last_segment - cursor_.last_segment; count < kMaxEpochGap) {
     report_skip({.segment = last_segment,
                  .reason = SkipReason::kLate,
-                 .duration = cursor_.reference->commit.descriptor.target_duration * static_cast<std::int64_t>(count),
+                 .duration = estimate_segment_duration(cursor_.reference->commit) * static_cast<std::int64_t>(count),
                  .is_estimate = true,
                  .precedes_start = true});
   }
@@ -280,7 +288,11 @@ void SkipReporter::report_media_before(const TimelineEntry& entry) {
 void SkipReporter::report_first_entry(Entries entries, const StreamEnd* end, SkipReason reason) {
   if (!has_begun()) return;
   const TimelineEntry& entry = entries.front();
-  if (entry.commit && !locate_entry(entry)) return report_skip({entry.segment, reason, entry.commit->duration});
+  const auto report_entry = [&, is_located = locate_entry(entry).has_value()](Duration duration, bool is_estimate) {
+    if (!is_located && duration > 0s) unlocated_reports_[entry.epoch] += duration;
+    report_skip({.segment = entry.segment, .reason = reason, .duration = duration, .is_estimate = is_estimate});
+  };
+  if (entry.commit && !locate_entry(entry)) return report_entry(entry.commit->duration, false);
   report_media_before(entry);
   if (!entry.commit && is_empty_segment(entry)) return;
   std::optional<Duration> later_gap = measure_later_gap(entries);
@@ -292,7 +304,7 @@ void SkipReporter::report_first_entry(Entries entries, const StreamEnd* end, Ski
     Duration duration = later_gap.value_or(Duration::max());
     if (entry.commit) duration = std::min(duration, entry.commit->get_end_position() - cursor_.position);
     cursor_.min_position = cursor_.position + duration;
-    report_skip({entry.segment, reason, duration});
+    report_entry(duration, false);
     // What follows is related to this timeline's commits more closely than to those of an earlier one.
     if (entry.commit && find_ingest_time(entry) && cursor_.position >= entry.commit->get_end_position() &&
         (!cursor_.reference || cursor_.reference->commit.descriptor.timeline != cursor_.timeline))
@@ -313,7 +325,7 @@ void SkipReporter::report_first_entry(Entries entries, const StreamEnd* end, Ski
     if (is_one_epoch) unlocated_duration_ += std::max({share, excess, duration}) - duration;
     duration = is_one_epoch ? std::max(share, excess) : std::min(duration, share);
   }
-  report_skip({.segment = entry.segment, .reason = reason, .duration = duration, .is_estimate = true});
+  report_entry(duration, true);
 }
 
 TimePoint SkipReporter::report_unreplaced_media(TimePoint now, const TimelineEntry& next_entry) {
@@ -370,6 +382,7 @@ void SkipReporter::record_played(const TimelineEntry& entry, bool follows_missed
   report_rest_of_displaced_file(commit);
   played_timelines_[commit.descriptor.timeline] = {commit};
   if (played_timelines_.size() > kMaxTimelineCount) played_timelines_.erase(played_timelines_.begin());
+  unlocated_reports_.clear();
   state_ = State::kAccounting;
   if (commit.flags.has_irregular_timestamps) {
     played_segments_.clear();
@@ -431,7 +444,11 @@ Duration SkipReporter::measure_distance(DatedCommit candidate) const {
   };
   if (cursor_.reference && (follows_jump(cursor_.reference->commit) || follows_jump(candidate.commit)))
     candidate.commit.end_timestamp = 0;
-  return cursor_.measure_distance(add_comparison(candidate));
+  Duration timeline_reported_duration{};
+  for (const auto& [epoch, duration] : unlocated_reports_) {
+    if (epoch >= candidate.commit.descriptor.timeline) timeline_reported_duration += duration;
+  }
+  return cursor_.measure_distance(add_comparison(candidate), timeline_reported_duration);
 }
 
 std::optional<Duration> SkipReporter::locate_descriptor(const SegmentDescriptor& descriptor) const {

@@ -148,6 +148,8 @@ class SkipReporter {
   Duration max_segment_duration_{};
   std::map<SegmentNumber, KnownTimeline> timelines_;
   std::map<SegmentNumber, PlayedTimeline> played_timelines_;
+  // By epoch: the durations of entries without a position that were reported since the last played segment.
+  std::map<SegmentNumber, Duration> unlocated_reports_;
   std::vector<SegmentSummary> played_segments_;  // Those that a late copy can still repeat.
   SegmentNumber commit_epoch_ = 0;               // Of the commit that arrived last.
   SegmentNumber welcome_epoch_ = 0;

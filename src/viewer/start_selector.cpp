@@ -70,6 +70,7 @@ void StartSelector::add_welcome(TimePoint now, const Welcome& welcome) {
   welcome_time_ = std::min(welcome_time_, now);
   if (newest_commit ? !newest_commit->flags.is_end_of_stream : published_.segment != 0) return;
   if (running_time_ == kNever) {
+    if (welcome.has_open_stream) expired_epoch_ = std::max(expired_epoch_, welcome.clock.epoch);
     idle_time_ = now;
     idle_epoch_ = std::max(idle_epoch_, welcome.clock.epoch);
   }
@@ -161,7 +162,7 @@ bool StartSelector::follows_missed_broadcast(const Commit& commit, TimePoint ing
     return false;
   const Duration age =
       commit.descriptor.ingest_time.time_since_epoch() - Duration{static_cast<std::int64_t>(predecessor)};
-  return (idle_epoch_ != 0 && predecessor >= idle_epoch_) ||
+  return (idle_epoch_ > expired_epoch_ && predecessor >= idle_epoch_) ||
          (age >= 0s && ingest_time - age + kMaxFirstCommitDelay >= welcome_time_);
 }
 

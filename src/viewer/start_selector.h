@@ -63,6 +63,7 @@ class StartSelector {
   StreamHistory history_;                    // Of the newest commit.
   TimePoint idle_time_ = kNever;             // Of the last answer without a running stream, before the first with one.
   SegmentNumber idle_epoch_ = 0;             // The highest of those answers.
+  SegmentNumber expired_epoch_ = 0;          // The highest of them that may have had segments before the window.
   TimePoint running_time_ = kNever;          // Of the first commit of a stream that had not ended at the first Welcome.
   TimePoint absence_time_ = kNever;          // Of the first record_stream_absence.
   TimePoint welcome_time_ = kNever;          // Of the first Welcome.

@@ -210,6 +210,49 @@ TEST_P(StreamBoundaryTest, WaitingViewerReportsNoUnendedBroadcastThatStoppedBefo
   }
 }
 
+// The window is empty, so the Welcomes have that broadcast's epoch and no commit.
+TEST_P(StreamBoundaryTest, WaitingViewerReportsNoExpiredBroadcastWhosePublisherIsIdle) {
+  publish_stream('a', 1, {}, 1);
+  advance_time(6s);
+  set_segment_size(kPublisherPort, 0);
+  advance_time(40s);
+  watch_stream(kViewerPort);
+  advance_time(3s);
+  publish_stream('b', 1, {}, 2);
+  advance_time(12s);
+  EXPECT_THAT(get_observations(kViewerPort).played_labels, testing::MatchesRegex("b{4,}"));
+  EXPECT_THAT(get_observations(kViewerPort).gaps, testing::IsEmpty());
+}
+
+TEST_P(StreamBoundaryTest, OutageAtTheStartOfTheNextBroadcastIsReportedOnce) {
+  watch_stream(kViewerPort);
+  BroadcastId broadcast_id = 0;
+  const Observations& viewer = get_observations(kViewerPort);
+  advance_time(1s);
+  publish_stream('a', 1, {}, ++broadcast_id);
+  advance_time(6500ms);
+  int published_count = 0;
+  const auto stop_broadcast = [&] {
+    published_count += get_observations(kPublisherPort).published_count;
+    kill_node(kPublisherPort);
+    advance_time(6s);
+    const Duration missing_duration = 1s * (published_count - std::ssize(viewer.played_labels));
+    EXPECT_GE(viewer.skipped_duration, missing_duration);
+    // The open segment of each killed publisher is a skip too.
+    EXPECT_LE(viewer.skipped_duration, missing_duration + 1s * broadcast_id);
+  };
+  for (const Duration outage_duration : {7s, 16s, 28s}) {
+    SCOPED_TRACE(outage_duration / 1s);
+    stop_broadcast();
+    set_links(kViewerPort, true);
+    publish_stream('b', 1, {}, ++broadcast_id);
+    advance_time(outage_duration);
+    set_links(kViewerPort, false);
+    advance_time(12'500ms);
+  }
+  stop_broadcast();
+}
+
 TEST_P(StreamBoundaryTest, WaitingViewerReportsNoStreamThatEndedBeforeItsWait) {
   int port = kViewerPort;
   for (const bool restarts_seeders : {false, true}) {

@@ -1,4 +1,6 @@
 // A recorder that continues from the cursor of an earlier process.
+#include <gtest/gtest-spi.h>
+
 #include "unit/viewer/playout_fixture.h"
 
 namespace braidcast {
@@ -29,6 +31,12 @@ class ResumedRecordingTest : public PlayoutTest {
   // The first segment of a timeline that begins when the viewer joins.
   static Segment seal_next_stream() {
     return seal_segment({kNewEpoch, kNewEpoch, 0, StreamTime{kStartTime.time_since_epoch()}, kNewEpoch, 0s});
+  }
+  static Segment seal_next_broadcast(SegmentNumber predecessor) {
+    Segment segment =
+        seal_segment({kNewEpoch, kNewEpoch, predecessor, StreamTime{kStartTime.time_since_epoch()}, kNewEpoch, 0s});
+    segment.commit.broadcast_id = 2;
+    return segment;
   }
 
   // Only the even segments start with a keyframe.
@@ -105,13 +113,28 @@ TEST_F(ResumedRecordingTest, ReportsTheRestOfAnUnendedBroadcastBeforeTheNext) {
 
 TEST_F(ResumedRecordingTest, EstimatesTheRestOfAnUnendedBroadcastByTheNumberThatTheNextNames) {
   playout.resume_from_cursor(make_cursor(2));
-  Segment segment =
-      seal_segment({kNewEpoch, kNewEpoch, kOldEpoch + 5, StreamTime{kStartTime.time_since_epoch()}, kNewEpoch, 0s});
-  segment.commit.broadcast_id = 2;
-  deliver_segment(segment);
+  deliver_segment(seal_next_broadcast(kOldEpoch + 5));
   EXPECT_EQ(sum_reports_until(20s), 3s);
   EXPECT_TRUE(output.get_events<SkippedEvent>().at(0).is_estimate);
   EXPECT_EQ(playout.get_played_count(), 1);
+}
+
+TEST_F(ResumedRecordingTest, EstimatesTheRestOfAnUnendedBroadcastByItsMeanSegmentDuration) {
+  Commit commit = seal_source_segment(2).commit;
+  commit.descriptor.segment = kOldEpoch + 5;  // Six segments have 3 s.
+  playout.resume_from_cursor(make_cursor_after({commit, kStartTime - 18s}));
+  deliver_segment(seal_next_broadcast(kOldEpoch + 9));
+  EXPECT_EQ(sum_reports_until(20s), 2s);
+}
+
+// The predecessor's number is in an epoch that the recorder has never seen.
+TEST_F(ResumedRecordingTest, KnownIssueRestOfAnUnendedBroadcastWithATakeoverHasNoSkip) {
+  playout.resume_from_cursor(make_cursor(2));
+  deliver_segment(seal_next_broadcast(kNewEpoch - 1));
+  const Duration reported_duration = sum_reports_until(20s);
+  EXPECT_LE(reported_duration, 17s);
+  EXPECT_EQ(output.get_events<GapEvent>().at(0).max_duration, std::nullopt);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(reported_duration, 0s), "reported_duration");
 }
 
 TEST_F(ResumedRecordingTest, FileThatStartsOverIsAnUnknownGapAndNoSkip) {
