@@ -1,6 +1,7 @@
 // Publishers with different broadcast IDs in one pool. Each broadcast has its own encoder.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/random.h"
 #include "sim/support/simulation_fixture.h"
@@ -163,6 +164,46 @@ TEST(BroadcastTest, BroadcastThatStoppedLongAgoDoesNotDelayTheNext) {
     const SuccessionResult result = simulate_succession(plan);
     EXPECT_EQ(sum_played_duration(result, 2), 6s) << result.log;
   }
+}
+
+// The pipe starts 500 ms after the failure of the previous broadcast's publisher.
+SuccessionResult simulate_immediate_next_broadcast(Duration viewer_live_delay) {
+  SuccessionPlan plan{.publishers = {make_broadcast(1, kNetwork, -1s, 30s), make_broadcast(2, kPipe, 6600ms, 6s)},
+                      .viewer_live_delay = viewer_live_delay};
+  plan.publishers[0].kill_time = 6100ms;
+  plan.publishers[1].lag = 6600ms;
+  return simulate_succession(plan);
+}
+
+TEST(BroadcastTest, BroadcastThatFollowsAFailureAtOnceIsPlayedWholeAtTheDefaultDelay) {
+  const SuccessionResult result = simulate_immediate_next_broadcast(4s);
+  EXPECT_EQ(sum_played_duration(result, 2), 6s) << result.log;
+}
+
+TEST(BroadcastTest, KnownIssueWaitForThePreviousBroadcastCostsTheFirstSegmentAtAShortLiveDelay) {
+  const SuccessionResult result = simulate_immediate_next_broadcast(1500ms);
+  EXPECT_EQ(sum_published_duration(result, 2), 6s) << result.log;
+  const Duration played_duration = sum_played_duration(result, 2);
+  EXPECT_GE(played_duration, 4s) << result.log;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 6s), "played_duration");
+}
+
+// The viewer starts after the first file's end, while the second is announced. The window is under 200 ms long.
+TEST(BroadcastTest, KnownIssueViewerThatJoinsBetweenTwoStreamsReportsAFalseSkip) {
+  Duration max_skipped_duration{};
+  for (Duration start_time = 12100ms; start_time <= 12300ms; start_time += 25ms) {
+    SuccessionPlan plan{.publishers = {make_broadcast(1, kFile, 0s, 10s), make_broadcast(2, kFile, 12s, 4s)},
+                        .duration = 30s,
+                        .viewer_start_time = start_time,
+                        .viewer_live_delay = 8s,
+                        .viewer_outlives_stream = true};
+    plan.publishers[1].link_delay = 100ms;
+    const SuccessionResult result = simulate_succession(plan);
+    EXPECT_EQ(sum_played_duration(result, 2), 4s) << result.log;
+    EXPECT_LE(result.skipped_duration + sum_played_duration(result, 1), 10s) << result.log;
+    max_skipped_duration = std::max(max_skipped_duration, result.skipped_duration);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_skipped_duration, 0s), "max_skipped_duration");
 }
 
 // Most seeders are on the side of the waiting broadcast, which cannot tell the split from a failure.
