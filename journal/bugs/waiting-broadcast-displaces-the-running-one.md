@@ -28,7 +28,7 @@ That fix has a cost, which a tester measured on real processes. A live broadcast
 Viewers with a delay of 2 s then skip its first 1 to 2 s, and in some runs on a busy machine those with the default delay skipped one segment. The skips are reported, and a displaced match is worse.
 
 **Its cost is open.** A live pipe that starts under 1 s after the previous publisher's exit has its first commit after 2.2 s instead of 0.55 s. On real processes with over twice as many runnable tasks as cores, 10 of 16 viewers at the default delay
-skipped that segment, and reported it. The simulated viewer plays it, and the cause of the difference is not traced. A shorter wait would bring the displacement back, which is worse, and later deadlines would break `live_edge`
+skipped that segment, and reported it. With about half that load, 0 of 36 did, and the simulated viewer plays it too. The mechanism is not traced. A shorter wait would bring the displacement back, which is worse, and later deadlines would break `live_edge`
 (`KnownIssueWaitForThePreviousBroadcastCostsTheFirstSegmentAtAShortLiveDelay`).
 
 **What remains.** If the running broadcast's publishers are all in the minority, the waiting one begins, as it must if they have failed. A displaced file then follows it. Once, after two restarts of the pool, a displaced live broadcast continued its own
