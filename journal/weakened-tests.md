@@ -495,4 +495,4 @@ The same model read the removed lines of their tests. All that are not listed ar
 
 A further model, which did not write it, judged 9a76d84e. `BacklogAtTheEndOfASplitBreaksRecovery` is no longer strict, so it would not notice a complete fix. Its bound fell from 56 skips to 8, and the new ordinary test
 permits 8 on four seeds together. That is stricter in what the product may do.
-It also read 0999fc9e's replacement of the two tests of a short backward step. The new one requires all pictures and all sound for 15 cases, where the former permitted a loss of 0.33 s, so it is stricter.
+It also read 0999fc9e's replacement of the two tests of a short backward step. The new one requires all pictures and all sound for 15 cases, where the former permitted a loss of 0.33 s, so it was stricter. That fix was then undone, and the former tests are back.

@@ -177,7 +177,6 @@ export class MediaTimeline {
     if (isBreak && segment.start_time === null) return undefined;
     if (isBreak) this.#startPeriod(segment);
     const followsStep = !isBreak && this.#removeClockStep(segment);
-    this.#removeBackwardSteps(segment);
     const hasHadVideo = this.#lastVideoFrame !== null;
     const videoFrames = this.#appendVideo(segment.video_frames);
     const omittedFrames = segment.video_frames.slice(0, segment.video_frames.length - videoFrames.length);
@@ -285,37 +284,6 @@ export class MediaTimeline {
     this.#endPeriod(offset, Math.min(middle, start - step + MAX_REORDERING), middle);
     this.#moveCues(this.cues.splice(findLaterIndex(this.cues, holeStart)), -step, holeStart);
     return true;
-  }
-
-  /**
-   * Joins the pictures around each decoding time of `segment` that decreases too little for a break. The decoder continues.
-   * @param {Segment} segment
-   */
-  #removeBackwardSteps(segment) {
-    if (this.#requiresKeyframe || segment.start_time === null) return;
-    const [frames, offset] = [segment.video_frames, this.#offset];
-    const startFrame = frames.find((frame) => frame.decode_time === segment.start_time);
-    let [{ decode_time: previousTime, duration }, videoEnd] = [this.#lastVideoFrame, this.videoEnd];
-    let [totalStep, stepTime] = [0, Infinity];
-    for (const frame of frames) {
-      const overlap = previousTime - (frame.decode_time + offset + totalStep);
-      if (overlap > 0.001 && overlap < MAX_BACKWARD_JUMP) {
-        // The decoding times also decrease where a clip with more reordering begins, whose pictures are on time.
-        const maxStep = frame.is_keyframe && !frame.lead_in ? Math.max(0, videoEnd - (frame.time + offset + totalStep)) : Infinity;
-        totalStep += Math.min(overlap + duration, maxStep);
-        stepTime = Math.min(stepTime, videoEnd);
-      }
-      if (frame === startFrame) segment.start_time += totalStep;
-      Object.assign(frame, { time: frame.time + totalStep, decode_time: frame.decode_time + totalStep });
-      [previousTime, duration] = [frame.decode_time + offset, frame.duration];
-      videoEnd = Math.max(videoEnd, frame.time + offset + duration);
-    }
-    if (totalStep === 0) return;
-    for (const frame of frames) Object.assign(frame, { time: frame.time - totalStep, decode_time: frame.decode_time - totalStep });
-    segment.start_time -= totalStep;
-    this.#offset += totalStep;
-    this.#endPeriod(offset, stepTime + MAX_VIDEO_PAUSE, stepTime + MAX_VIDEO_PAUSE);
-    this.#moveCues(this.cues.splice(findLaterIndex(this.cues, stepTime)), totalStep, stepTime);
   }
 
   /**

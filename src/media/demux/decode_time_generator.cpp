@@ -1,7 +1,6 @@
 #include "media/demux/decode_time_generator.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace braidcast {
 namespace {
@@ -10,19 +9,6 @@ constexpr std::size_t kMaxReorderedFrameCount = 16;
 constexpr Ticks kMinFrameDuration = kTicksPerSecond / 1000;
 
 bool is_earlier(Ticks first, Ticks second) { return subtract_timestamps(first, second) < 0; }
-
-// Returns whether ascending `times` have no room for a picture at `time`. A reordered picture fills a hole, which is at
-// least twice the shortest interval.
-bool overlaps_pictures(const std::deque<Ticks>& times, Ticks time) {
-  Ticks min_interval = std::numeric_limits<Ticks>::max();
-  Ticks hole = 0;
-  for (std::size_t index = 1; index < times.size(); ++index) {
-    const Ticks interval = subtract_timestamps(times[index], times[index - 1]);
-    min_interval = std::min(min_interval, interval);
-    if (is_earlier(times[index - 1], time) && is_earlier(time, times[index])) hole = interval;
-  }
-  return 2 * hole / 3 < min_interval;
-}
 
 }  // namespace
 
@@ -36,10 +22,7 @@ FrameTimes DecodeTimeGenerator::complete_times(FrameTimes times, Ticks frame_dur
   // No picture is shown before all recent ones, since the first is a keyframe. This is a jump, or a leading picture.
   const bool is_jump = later_count == std::ssize(recent_times_) && later_count > 0 &&
                        subtract_timestamps(recent_times_.back(), time) > kTicksPerSecond / 2;
-  // Pictures that have long been in order, and are now overlapped, show a short step of the timestamps.
-  const bool is_step = depth_ == 0 && later_count > 0 && recent_times_.size() == kMaxReorderedFrameCount &&
-                       !has_estimates_ && overlaps_pictures(recent_times_, time);
-  if (is_jump || is_step) {
+  if (is_jump) {
     discard_times();
   } else {
     depth_ = std::max(depth_, later_count);

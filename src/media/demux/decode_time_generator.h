@@ -15,8 +15,6 @@ class DecodeTimeGenerator {
   FrameTimes complete_times(FrameTimes times, Ticks frame_duration);
   // Call at a break. It keeps the depth.
   void discard_times();
-  // Call before a frame whose times are an estimate. The next exact ones may be earlier without a step.
-  void record_estimate() { has_estimates_ = true; }
   [[nodiscard]] bool is_generating() const { return depth_ > 0; }
 
  private:
@@ -24,7 +22,6 @@ class DecodeTimeGenerator {
   std::vector<Ticks> unused_times_;
   Ticks decode_time_ = 0;  // The latest, if there are `recent_times_`.
   std::ptrdiff_t depth_ = 0;
-  bool has_estimates_ = false;
 };
 
 }  // namespace braidcast

@@ -117,7 +117,6 @@ std::optional<FrameTimes> VideoParser::take_times(const AccessUnit& unit) {
   } else if (previous_times_) {
     previous_times_->decode_time += frame_duration_;
     previous_times_->presentation_time += frame_duration_;
-    decode_times_.record_estimate();
   }
   if (!previous_times_) return std::nullopt;
   return decode_times_.complete_times(*previous_times_, frame_duration_);
