@@ -224,6 +224,30 @@ TEST_P(StreamBoundaryTest, WaitingViewerReportsNoExpiredBroadcastWhosePublisherI
   EXPECT_THAT(get_observations(kViewerPort).gaps, testing::IsEmpty());
 }
 
+// The next broadcast names a last number in an epoch that the viewer has never seen.
+TEST_P(StreamBoundaryTest, KnownIssueOutageAcrossATakeoverOmitsTheRestOfTheBroadcast) {
+  watch_stream(kViewerPort);
+  advance_time(1s);
+  int published_count = 0;
+  for (const bool is_cut_off : {false, true}) {
+    set_links(kViewerPort, is_cut_off);
+    publish_stream('a', 1, {}, 1);
+    advance_time(12s);
+    published_count += get_observations(kPublisherPort).published_count;
+    kill_node(kPublisherPort);
+  }
+  advance_time(5s);
+  publish_stream('b', 1, {}, 2);
+  advance_time(2s);
+  set_links(kViewerPort, false);
+  advance_time(12s);
+  const Observations& viewer = get_observations(kViewerPort);
+  EXPECT_THAT(viewer.played_labels, testing::MatchesRegex("a{8,}b{6,}"));
+  EXPECT_THAT(viewer.gaps, testing::Not(testing::IsEmpty()));
+  const Duration missing_duration = 1s * (published_count - std::ranges::count(viewer.played_labels, 'a'));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(viewer.skipped_duration, missing_duration), "missing_duration");
+}
+
 TEST_P(StreamBoundaryTest, OutageAtTheStartOfTheNextBroadcastIsReportedOnce) {
   watch_stream(kViewerPort);
   BroadcastId broadcast_id = 0;

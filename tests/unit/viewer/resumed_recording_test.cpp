@@ -127,6 +127,17 @@ TEST_F(ResumedRecordingTest, EstimatesTheRestOfAnUnendedBroadcastByItsMeanSegmen
   EXPECT_EQ(sum_reports_until(20s), 2s);
 }
 
+TEST_F(ResumedRecordingTest, KnownIssueShortFirstSegmentLowersTheEstimate) {
+  Commit commit = seal_source_segment(2).commit;
+  commit.descriptor.position = 1200ms;  // The first segment has 200 ms.
+  playout.resume_from_cursor(make_cursor_after({commit, kStartTime - 18s}));
+  deliver_segment(seal_next_broadcast(kOldEpoch + 6));
+  const Duration reported_duration = sum_reports_until(20s);
+  EXPECT_GT(reported_duration, 2500ms);
+  EXPECT_LE(reported_duration, 4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_duration, 4s), "reported_duration");
+}
+
 // The predecessor's number is in an epoch that the recorder has never seen.
 TEST_F(ResumedRecordingTest, KnownIssueRestOfAnUnendedBroadcastWithATakeoverHasNoSkip) {
   playout.resume_from_cursor(make_cursor(2));
