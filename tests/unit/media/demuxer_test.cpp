@@ -215,6 +215,150 @@ TEST(DemuxerTest, ReorderedPicturesWithoutDecodingTimesGetAscendingOnes) {
   }
 }
 
+TEST(DemuxerTest, AacIsMainOnlyIfItsFramesUsePrediction) {
+  for (const auto& [options, expected_type] : {std::pair{"-ac 1", 2}, {"-ac 2", 2}, {"-profile:a aac_main", 1}}) {
+    SCOPED_TRACE(options);
+    Bytes audio = run_ffmpeg(fmt::format("{} -t 1 {} -f adts", kTone, options));
+    for (std::size_t offset = 0; offset < audio.size(); offset += adts_get_length(&audio[offset]))
+      audio[offset + 2] &= 0x3F;  // The profile Main.
+    StreamBuilder builder{.has_video = false};
+    const Bytes tables = builder.build_tables();
+    const std::vector<Frame> frames =
+        demux_stream(join_bytes({tables, builder.build_pes(builder.audio_pid, 0s, audio)})).audio;
+    ASSERT_GT(frames.size(), 40U);
+    EXPECT_EQ(frames.back().format->codec, "mp4a.40.2");
+    EXPECT_EQ(frames.back().format->configuration.at(0) >> 3, expected_type);
+  }
+}
+
+TEST(DemuxerTest, AudioHasEveryFrameAndFollowsChangesOfItsFormat) {
+  for (const auto& [encoder, codec] : {std::pair{"aac", "mp4a.40.2"},
+                                       {"aac -mpegts_flags latm", "mp4a.40.2"},
+                                       {"libmp3lame", "mp3"},
+                                       {"ac3", "ac-3"},
+                                       {"eac3", "ec-3"},
+                                       {"libopus", "opus"}}) {
+    SCOPED_TRACE(encoder);
+    const Bytes mono = run_ffmpeg(fmt::format("{} -t 1 -c:a {} -f mpegts", kTone, encoder));
+    const Bytes stereo = run_ffmpeg(fmt::format("{} -t 1 -c:a {} -ac 2 -f mpegts", kTone, encoder));
+    const std::vector<Frame> frames = demux_stream(mono).audio;
+    ASSERT_THAT(frames, SizeIs(list_checksums(mono, "", "-c copy").size()));
+    EXPECT_EQ(std::tie(frames[0].format->codec, frames[0].format->sample_rate), std::tuple(codec, 48000U));
+    for (std::size_t index = 1; index < frames.size(); ++index) {
+      EXPECT_NEAR(frames[index].presentation_time - frames[index - 1].presentation_time,
+                  frames[index - 1].sample_count * (kTicksPerSecond / 48000.0), 1);
+    }
+    const std::vector<Frame> joined = demux_stream(join_bytes({mono, stereo})).audio;
+    // That of Opus is in the PMT, which applies to a whole segment.
+    EXPECT_EQ(joined.at(codec == std::string_view("opus") ? 0 : frames.size() - 1).format->channel_count, 1U);
+    EXPECT_EQ(joined.back().format->channel_count, 2U);
+  }
+}
+
+TEST(DemuxerTest, AudioThatNoBrowserDecodesHasNoFramesAndLeavesTheVideoWhole) {
+  for (const char* options : {"-c:a mp2", "-c:a aac -af 'aformat=channel_layouts=5.1(side)'"}) {
+    const Tracks tracks =
+        demux_stream(run_ffmpeg(fmt::format("{} {} -t 1 -c:v libx264 {} -f mpegts", kPicture, kTone, options)));
+    EXPECT_THAT(tracks.video, SizeIs(25));
+    EXPECT_THAT(tracks.audio, IsEmpty());
+  }
+}
+
+TEST(DemuxerTest, NoBytesOfLayerTwoPassForMp3) {
+  for (const char* options : {"-b:a 384k", "-ar 24000 -b:a 160k"}) {
+    const Bytes media = run_ffmpeg(fmt::format("-f lavfi -i sine=duration=120 -c:a mp2 {} -f mpegts", options));
+    EXPECT_EQ(demux_stream(media).audio.size(), 0U) << options;
+  }
+}
+
+class DemuxerEntryTest : public testing::TestWithParam<const char*> {};
+
+// With a period of 16 frames, the frame number of each recovery point is 0.
+INSTANTIATE_TEST_SUITE_P(X264, DemuxerEntryTest,
+                         testing::Values("open-gop=1:keyint=13", "open-gop=1:keyint=18:cabac=0:slices=2",
+                                         "open-gop=1:keyint=15:interlaced=1",
+                                         "open-gop=1:keyint=14:b-pyramid=strict:ref=6",
+                                         "intra-refresh=1:keyint=16:bframes=0", "intra-refresh=1:keyint=14",
+                                         "intra-refresh=1:keyint=15:bframes=0:cabac=0"));
+
+TEST_P(DemuxerEntryTest, StrictDecoderStartsAtEveryKeyframeAndReachesTheSamePictures) {
+  const Bytes media = run_ffmpeg(fmt::format(
+      "{} -frames 100 -c:v libx264 -threads 1 -x264-params b-adapt=0:scenecut=0:{} -f mpegts", kPicture, GetParam()));
+  const std::vector<std::string> expected_pictures = decode_pictures(media, "mpegts");
+  const std::vector<Frame> frames = demux_stream(media).video;
+  int entry_count = 0;
+  for (std::size_t start = 0; start < 60; ++start) {
+    if (frames.at(start).lead_in.empty()) continue;
+    ++entry_count;
+    Bytes stream;
+    for (const Bytes& picture : frames[start].lead_in) append_annex_b(stream, picture);
+    std::ptrdiff_t shown_count = 0;
+    bool is_adapted = true;
+    for (std::size_t index = start; index < frames.size(); ++index) {
+      const Frame& frame = frames[index];
+      is_adapted &= index == start || !frame.is_keyframe;
+      append_annex_b(stream, is_adapted && !frame.entry_data.empty() ? frame.entry_data : frame.data);
+      shown_count += frame.presentation_time >= frames[start].presentation_time ? 1 : 0;
+    }
+    // Intra refresh builds its picture up during one period.
+    if (std::string_view(GetParam()).starts_with("intra")) shown_count -= 20;
+    const std::vector<std::string> pictures = decode_pictures(stream, "h264");
+    ASSERT_GE(std::ssize(pictures), shown_count) << "keyframe " << start;
+    EXPECT_TRUE(std::equal(pictures.end() - shown_count, pictures.end(), expected_pictures.end() - shown_count))
+        << "keyframe " << start;
+  }
+  EXPECT_GE(entry_count, 2);
+}
+
+TEST(DemuxerTest, BreakReleasesTheLastFrameAndResumesAtAKeyframe) {
+  const Bytes media = run_ffmpeg(fmt::format("{} -t 1 -c:v libx264 -g 20 -sc_threshold 0 -f mpegts", kPicture));
+  Demuxer demuxer({"H.264"});
+  EXPECT_THAT(demuxer.read_segment(make_segment(media)).video_frames, SizeIs(24));
+  const Bytes without_first_keyframe(media.begin() + 10 * kTsPacketSize, media.end());
+  const DemuxedSegment result = demuxer.read_segment(make_segment(without_first_keyframe, {.is_discontinuity = true}));
+  EXPECT_TRUE(result.is_break);
+  EXPECT_THAT(result.video_frames_before_break, SizeIs(1));
+  ASSERT_THAT(result.video_frames, SizeIs(4));
+  EXPECT_TRUE(result.video_frames[0].is_keyframe);
+}
+
+TEST(DemuxerTest, DiscontinuityNeedsNoKeyframeOnlyIfTheCounterAndTheFrameNumberContinue) {
+  enum class Fault : std::uint8_t { kNone, kGap, kCounterJump, kMissingPictures };
+  constexpr int kStepIndex = 10;
+  constexpr int kKeyframeIndex = 20;
+  for (const std::string_view options : {"libx264 -bf 0", "libx264 -bf 2", "libx265 -x265-params log-level=none"}) {
+    const Bytes media =
+        run_ffmpeg(fmt::format("{} -t 1 -c:v {} -g 20 -keyint_min 20 -sc_threshold 0 -f mpegts", kPicture, options));
+    for (const Fault fault : {Fault::kNone, Fault::kGap, Fault::kCounterJump, Fault::kMissingPictures}) {
+      SCOPED_TRACE(fmt::format("{}, fault {}", options, static_cast<int>(fault)));
+      const int resume_index = kStepIndex + (fault == Fault::kMissingPictures ? 4 : 0);
+      std::array<Bytes, 2> parts;
+      int frame_index = -1;
+      std::uint8_t counter = 0;
+      visit_packets(media, [&](TsPacket packet) {
+        const bool is_video = packet.get_pid() == kVideoPid;
+        if (is_video && packet.starts_unit() && ++frame_index == kStepIndex && fault == Fault::kCounterJump) ++counter;
+        if (frame_index >= kStepIndex && frame_index < resume_index) return;
+        Bytes& part = parts.at(frame_index < kStepIndex ? 0 : 1);
+        append_bytes(part, packet.get_bytes());
+        if (is_video) ts_set_cc(&part[part.size() - kTsPacketSize], counter++);
+      });
+      Demuxer demuxer({"H.264", "HEVC"});
+      demuxer.read_segment(make_segment(parts[0]));
+      PlayerSegment segment = make_segment(parts[1], {.is_discontinuity = true, .is_end_of_stream = true});
+      segment.follows_gap = fault == Fault::kGap;
+      const DemuxedSegment result = demuxer.read_segment(segment);
+      const bool continues = fault == Fault::kNone && options.starts_with("libx264");
+      EXPECT_TRUE(result.is_break);
+      EXPECT_EQ(resume_index + result.omitted_video_duration / (kTicksPerSecond / 25) + std::ssize(result.video_frames),
+                25);
+      ASSERT_FALSE(result.video_frames.empty());
+      EXPECT_EQ(result.video_frames[0].is_keyframe, !continues);
+      EXPECT_GE(std::ssize(result.video_frames), 25 - (continues ? kStepIndex : kKeyframeIndex));
+    }
+  }
+}
+
 // Returns the frames after a discontinuity from 10 pictures of `first` to those of `second` from `resume_index` on.
 // The continuity counter continues, as behind a remultiplexer.
 std::vector<Frame> demux_splice(const Bytes& first, const Bytes& second, int resume_index) {
