@@ -110,3 +110,47 @@ These are simulated, on fresh seeds, with the code of 86f5a186. 0.4.0 did not ru
 
 The three `deadline` seeds are 9920151, 9920354 and 9920393. Viewers report 1 s more than is missing, after losses of 23 to 39 s, and 0.4.0 has as many violations on them. The cause was [an end marker without a commit](bugs/uncommitted-end-marker-counted-as-media.md).
 All ten scenarios with changing links have [seeder queues of 5 ms or less](hostile-classes.md#the-skips-of-the-search-with-changing-links). On the same 600 seeds, 853588a2 skips 11, in 7 scenarios. The `brief` search did not run with browsers or named streams.
+
+## The last pass before 0.4.1
+
+Eight testers ran real processes for 15 to 50 minutes each. The first three had 10a39a90, and each later one the fixes of the finds before.
+
+| what was tested | finds | regressions among them | outcome |
+| --- | --- | --- | --- |
+| The core: 31 load runs with 1,333 faults and 33,552 viewer-segments, and 216 directed cases | 7 | 2, and 1 in part | Fixed, except the waiting broadcast that reaches restarted seeders first |
+| Clients and connectors | 6 | 0 | 3 fixed; 3 of WebSocket are open |
+| The operator's tools | 3 | 2 | Those 2 are fixed |
+| The core's fixes | 6 | 1 | Fixed |
+| The page's fixes | 5 | 3 | 3 fixed; the damaged splice, a regression, and one of WebSocket are open |
+| The core's second fixes | 3 | 0 | 1 fixed in part |
+| The page's second fixes | 1 | 1 | That fix was undone |
+| The core's third fixes, and 15 load runs with 568 faults and 9,555 viewer-segments on 6375f4cf | 3 | 0 against 10a39a90 | [Open](bugs/skip-sums-between-broadcasts.md) |
+
+No tester got a wrong byte from the viewer. Each round of fixes between two broadcasts left further wrong skip sums there, so that accounting probably has more.
+
+The [damaged splice](bugs/splice-shows-damaged-pictures.md) stays although it is a regression. Both it and the old freeze last until the next keyframe. The freeze hit a feed whose pictures were all decodable, and the damage hits one that is cut within a GOP.
+
+A rolling upgrade from 0.4.0 and its rollback skipped nothing, with viewers and Chromium pages of both releases: 0 of 3,997 segments of `watch` and the pages, and 0 of 20,141 of `load`. That was 10a39a90, at about half of the caps.
+
+### Scripts, audit and searches
+
+| check | commit | result |
+| --- | --- | --- |
+| The 268 scripts that need no idle cores | b582add2 | 255 pass, 8 show a known issue, and 5 did not run to their end. One of those passes with Firefox 140, and one with 127 IDs in a revocation instead of 128. Three are [outdated](promise-check.md#tests-for-the-three-outdated-scripts). |
+| The audit, seed 4101 | 7d45de43, and 03ec6cab for 19 browser scenarios | 93 of 95. A switch during a site's loss was 0.4 s too slow. Firefox stuttered for 10 s after a suspension, which four further runs of two builds did not repeat. |
+| The audit, seed 4201 | 6375f4cf | 92 of 95. The wide bound of `declared_independent_encoders` repeats, also with 10a39a90; 0.4.0 has 18 such violations instead of 3. The other two were not repeated. |
+| Changing links, 600 seeds from 9950001, simulated | 6375f4cf | 15 of 2,298,065 skipped, in 5 scenarios; no violation. The target is 2. |
+| `brief` with a named stream, 400 seeds from 9930001, simulated | 6375f4cf | Seed 9930119 breaks `recovery` 16 times, and 8 times with 0.4.0. It is not traced. The search has not run with browsers. |
+| `hostile`, 400 seeds from 9940001, simulated | 6375f4cf | `recovery` in 24 scenarios, and `deadline` in 2. The target is about 10. |
+| `match_200k_faults`, seed 41021, simulated | 299bed5d | 0 of 20,652,045 skipped; no violation |
+
+The two `deadline` seeds, 9940044 and 9940300, report 1 s too much. The fix for the end marker lowered their violations from 13 and 57 to 2 and 34, so there is a second cause. It has no trace and no test.
+`short_live_delay_skips_on_the_worst_link` passed on 10a39a90 and skipped 2 of 144 on b582add2. `returning_publisher_breaks_recovery` and `rising_bitrate_overfills_a_full_pool` did the reverse. All three are known issues that show only in some runs.
+
+These leads are not traced:
+
+- The primary and the standby of a waiting broadcast usually take over together. That cost 10 s once, and nothing in 55 further runs.
+- A viewer reported skips under a number that it then played, once, in a split on an overloaded machine.
+- A pipe's publisher that restarts in the first 10 s of a second match omitted several seconds, five times, before b88ade2a.
+- A viewer that misses a file's displacement, the whole other broadcast and the file's return reports 2 to 4 s too little.
+- Splices into open GOPs 1.4 to 1.8 s before the keyframe cost Chromium up to 11 more pictures than with 10a39a90.
