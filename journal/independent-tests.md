@@ -137,6 +137,7 @@ A rolling upgrade from 0.4.0 and its rollback skipped nothing, with viewers and 
 | check | commit | result |
 | --- | --- | --- |
 | The 268 scripts that need no idle cores | b582add2 | 255 pass, 8 show a known issue, and 5 did not run to their end. One of those passes with Firefox 140, and one with 127 IDs in a revocation instead of 128. Three are [outdated](promise-check.md#tests-for-the-three-outdated-scripts). |
+| The 7 scripts that saturate their cores, on an idle machine | 6375f4cf | Six pass. `large_pool_does_not_recover_from_a_restart` passed twice, in 10 and 17 s, and the browsers' restart once, after a run whose load was too high. `overload_outlasts_its_trigger` passed once, and once had 1 late skip; with 10a39a90 on a busy machine it had 11. |
 | The audit, seed 4101 | 7d45de43, and 03ec6cab for 19 browser scenarios | 93 of 95. A switch during a site's loss was 0.4 s too slow. Firefox stuttered for 10 s after a suspension, which four further runs of two builds did not repeat. |
 | The audit, seed 4201 | 6375f4cf | 92 of 95. The wide bound of `declared_independent_encoders` repeats, also with 10a39a90; 0.4.0 has 18 such violations instead of 3. The other two were not repeated. |
 | Changing links, 600 seeds from 9950001, simulated | 6375f4cf | 15 of 2,298,065 skipped, in 5 scenarios; no violation. The target is 2. |

@@ -50,7 +50,7 @@ This list gives the state of the bugs that were recorded for 0.4.0 (6f054a34), a
 | --- | --- | --- |
 | S101 Viewers never start | fixed in part | All start in [the match day at 47% of its size](match-day.md). On [500 machines](test-day-settings.md), 54 did not. |
 | S102 Idle connections exclude an RTMP encoder | fixed | [Clients without the key have their own slots](bugs/rtmp-idle-connections.md). |
-| S103 A large pool may not recover from a restart | not determined | The script again had no valid run. [130 real seeders recovered in about 27 s, and 200 collapsed without a fault](bugs/late-bursts-shrink-and-keep-the-pool-full.md). |
+| S103 A large pool may not recover from a restart | fixed in part | [Its script passes twice](independent-tests.md#scripts-audit-and-searches) on an idle machine. [130 real seeders recovered in about 27 s, and 200 collapsed without a fault](bugs/late-bursts-shrink-and-keep-the-pool-full.md). |
 | S104 Pages fall silent in the audit | fixed in part | [Chromium's case was the recorder](bugs/recorders-fall-silent.md). The other two were not reproduced. |
 | S105 A confirmed revocation does not apply | resisted | Earlier, and extended in this round: [each case equals a harmless one](bugs/revocations-beyond-reach.md). |
 | S106 The seeder key cannot be withdrawn | no attempt | It is a known issue. |
@@ -289,13 +289,13 @@ The groups overlap, because some findings and finds show a recorded bug again. T
 | group | entries | fixed | fixed in part | resisted | no attempt | not determined |
 | --- | --- | --- | --- | --- | --- | --- |
 | Class A | 26 | 2 | 9 | 14 | 1 | 0 |
-| Class S | 12 | 2 | 3 | 3 | 3 | 1 |
+| Class S | 12 | 2 | 4 | 3 | 3 | 0 |
 | Class B | 37 | 0 | 16 | 17 | 3 | 1 |
 | Class C | 11 | 1 | 3 | 3 | 4 | 0 |
 | Class T | 19 | 3 | 9 | 0 | 7 | 0 |
 | Class N | 11 | 1 | 10 | 0 | 0 | 0 |
-| **All recorded bugs** | 116 | 9 | 50 | 37 | 18 | 2 |
+| **All recorded bugs** | 116 | 9 | 51 | 37 | 18 | 1 |
 | Findings with a script | 102 | 75 | 22 | 5 | 0 | 0 |
 | Findings without a script | 34 | 23 | 2 | 1 | 1 | 7 |
 | Finds during the round | 108 | 74 | 21 | 4 | 9 | 0 |
-| **All entries** | 360 | 181 | 95 | 47 | 28 | 9 |
+| **All entries** | 360 | 181 | 96 | 47 | 28 | 8 |

@@ -21,3 +21,6 @@ third and 656 MB in the last, with one step after the first switch. Firefox took
 
 The full 90 minutes ran later, with the page of 9f5ec4fc, beside builds on the same cores. Each browser had 44 replays, 44 pauses, 7 switches and 27 renewals, and no unreported fault. Chromium took 509 MB in the first third and 476 MB in the last,
 with single samples of up to about 660 MB, and Firefox 616 and 626 MB. That predates the changes for steps of the timestamps.
+
+A second run of 90 minutes had the page of a83283df, beside other tests, and no fault in either browser. **It exited with 1**, because Chromium's median rose from 471 MB in the first third to 577 MB in the last, where the script permits 100 MB.
+Its samples alternate between about 450 and 630 MB from minute 12 on. The highest, 669 MB, was in minute 52, and the lowest, 381 MB, in minute 85, so I read that as alternation and not as growth. Firefox took 609 and 630 MB.
