@@ -145,6 +145,8 @@ A rolling upgrade from 0.4.0 and its rollback skipped nothing, with viewers and 
 | `hostile`, 400 seeds from 9940001, simulated | 6375f4cf | `recovery` in 24 scenarios, and `deadline` in 2. The target is about 10. |
 | `match_200k_faults`, seed 41021, simulated | 299bed5d | 0 of 20,652,045 skipped; no violation |
 
+On the same seeds, 0.4.0 skips 219 with changing links, in 24 scenarios. It fails one `brief` scenario and 23 `hostile` ones, against 25 now, so **the round did not improve either of those two searches**.
+
 The two `deadline` seeds, 9940044 and 9940300, report 1 s too much. The fix for the end marker lowered their violations from 13 and 57 to 2 and 34, so there is a second cause. It has no trace and no test.
 `short_live_delay_skips_on_the_worst_link` passed on 10a39a90 and skipped 2 of 144 on b582add2. `returning_publisher_breaks_recovery` and `rising_bitrate_overfills_a_full_pool` did the reverse. All three are known issues that show only in some runs.
 
